@@ -39,7 +39,7 @@ struct alignas(8) Refusal {
     kSnapshotLost,  // these three have no call, and say why a child of fork was killed
     kChildDiverged,
     kOrphan,
-    kSharedLibrary,  // has no call either; 1 if it was for iconv_open
+    kSharedLibrary,  // has no call either; 1 if it was for iconv_open, and 2 for dlsym
     kNoDescriptor,
     kAskedAgain,  // the rest have no call
     kSetback = 24,

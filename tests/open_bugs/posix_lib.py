@@ -1,10 +1,9 @@
 """What the scripts about servers with a `main` share: a small line server in C, its build, and its client."""
 
 import socket
-import tempfile
 from contextlib import suppress
 
-from lab import BIN, sh, until
+from lab import BIN, sh
 
 HEADERS = r"""
 #ifndef _GNU_SOURCE
@@ -139,17 +138,3 @@ class Line:
         with suppress(OSError):
             self.send(line)
         return self.read()
-
-
-def on_linux(lab, program, *arguments, port=9100):
-    """Runs the same file by itself, in a folder of its own, and returns a connection to it."""
-    folder = tempfile.mkdtemp(dir=lab.dir)
-    lab.spawn(["env", "-C", folder, program, port, *arguments], "native.log")
-
-    def connect():
-        with suppress(OSError):
-            return Line(port)
-
-    line = until(connect, 10)
-    assert line, (lab.dir / "native.log").read_text()
-    return line

@@ -72,11 +72,6 @@ def create_app(cluster, code, *words):
     return expect(cluster, code, "create", "app", *flags, *words)
 
 
-def both_answers(scope, cluster, program, name="app"):
-    """Of a SERVER: by itself, and as a workload."""
-    return [run([program, "native"]), Client(scope, create_server(cluster, name, program)).hear()]
-
-
 def refusal(cluster, program):
     return create_app(cluster, 1, "--", program)
 
@@ -147,69 +142,6 @@ def test_a_nested_function_runs(scope, cluster, build):
         program = build(f"ccr-cc guest.c {flags} -o program", {"guest.c": NESTED + rest})
         port = (create_server if name == "server" else create)(cluster, name, program)
         assert Client(scope, port).ask("") == "7"
-
-
-FEES = {"server.c": "int answer();" + SERVER, "fees.c": "int answer() { return FEE; }"}
-FIRST_FEES = """mkdir -p old new; cc -DFEE=1 -fPIC -c fees.c
-    ar rc old/libfees.a fees.o; cc -shared fees.o -o old/libfees.so"""
-NEW_FEES = "cc -DFEE=2 -fPIC -shared fees.c -o"
-
-
-def test_another_version_of_a_library_is_refused(cluster, build):
-    link = "ccr-cc server.c -o program"
-    for script, reason in [
-        (f"{NEW_FEES} new/libfees.so; LIBRARY_PATH=new:old {link} -lfees", "new/libfees.so. Build a .a"),
-        (f"{NEW_FEES} old/libfees.so.2; {link} old/libfees.so.2", "may be of another version"),
-        (f"{link} -Lold -l:libfees.so.2", "may be of another version"),
-        (f"{link} -Lold -lfees; {NEW_FEES} old/libfees.so", "libfees.so has changed"),
-    ]:
-        assert reason in refusal(cluster, build(f"{FIRST_FEES}; {script}", FEES))
-
-
-def test_a_release_outlasts_the_next_build_in_its_folder(scope, cluster, build, tmp_path):
-    install = "mkdir {0}; cp program old/libfees.so {0}".format
-    build(f"{FIRST_FEES}; ccr-cc server.c -o program -Lold -lfees; {install('first')}", FEES)
-    build(f"{NEW_FEES} old/libfees.so; {install('stale')}")
-    build(f"{install('stripped')}; strip stripped/*")
-    for folder in "stale", "stripped":
-        assert "libfees.so has changed" in refusal(cluster, tmp_path / folder / "program")
-    assert Client(scope, create_server(cluster, "app", tmp_path / "first/program")).hear() == "1"
-
-
-@pytest.mark.parametrize("compiler", COMPILERS)
-def test_libraries_are_constructed_as_the_loader_would(scope, cluster, build, compiler):
-    step = "extern int order; static int step = order = 10 * order + %d;"
-    files = {
-        "base.cpp": "int order;" + step % 1,
-        "user.cpp": step % 2 + "int answer() { return order; }",
-        "uncalled.cpp": step % 3,
-        "server.cpp": step % 4 + "int answer();" + SERVER,
-    }
-    script = """ccr-c++ -fPIC -c *.cpp; mkdir 'c++ [x]'; cd c++*
-        ar rc libbase.a ../base.o; c++ -shared ../base.o -o libbase.so
-        ar rc libuser.a ../user.o ../uncalled.o; c++ -shared ../user.o ../uncalled.o -L. -lbase -o libuser.so
-        ccr-c++ ../server.o -L"$PWD" -Wl,-rpath,"$PWD",--gc-sections -lbase -luser -o ../program"""
-    program = build(script, files, compiler)
-    assert both_answers(scope, cluster, program) == ["1234"] * 2
-
-
-@pytest.mark.parametrize("compiler", COMPILERS)
-def test_a_librarys_private_names_stay_its_own(scope, cluster, build, compiler):
-    files = {
-        "rate.cpp": "struct Rate { int value; Rate() : value(RATE) {} }; int rate() { return Rate().value; }",
-        "entry.cpp": 'int rate(); [[gnu::visibility("default")]] int ENTRY() { return rate(); }',
-        "server.cpp": "int fee(), tax(), rate(); int answer() { return 100 * fee() + 10 * tax() + rate(); }"
-        + SERVER,
-    }
-    script = """for library in fee:1 tax:2; do
-            name=${library%%:*}; mkdir -p $name; cd $name; rm -f *.a
-            ccr-c++ -fPIC -fvisibility=hidden -DENTRY=$name -DRATE=${library#*:} -c ../entry.cpp ../rate.cpp
-            ar %s lib$name.a *.o; c++ -shared *.o -o lib$name.so; cd ..
-        done
-        ccr-c++ -DRATE=3 server.cpp rate.cpp "$PWD"/fee/*.so "$PWD"/tax/*.so -o program"""
-    program = build(script % "rc", files, compiler)
-    assert both_answers(scope, cluster, program) == ["123"] * 2
-    assert "multiple definition" in refusal(cluster, build(script % "rcT", files, compiler))
 
 
 KEEPER = """

@@ -3,7 +3,12 @@
 namespace ccr::driver {
 namespace {
 
-// These choose another linker, or change only how fast it is and how small its output.
+bool brings_libstdcxx(const Argument& argument) {
+  return argument.is_library("stdc++") || argument.is_library("ccr-guest-needs");
+}
+
+}  // namespace
+
 bool is_for_another_linker(const Argument& argument) {
   if (argument.kind != Argument::Kind::kForLinker)
     return argument.starts_with_any_of({"-fuse-ld=", "--ld-path="});
@@ -11,12 +16,6 @@ bool is_for_another_linker(const Argument& argument) {
                                       "--thread-count=", "--color-diagnostics", "--thinlto-", "--lto-",
                                       "--no-rosegment", "--rosegment", "--pack-dyn-relocs="});
 }
-
-bool brings_libstdcxx(const Argument& argument) {
-  return argument.is_library("stdc++") || argument.is_library("ccr-guest-needs");
-}
-
-}  // namespace
 
 bool links_runtime(const Arguments& arguments) {
   return std::ranges::any_of(arguments, [](const Argument& one) { return one.is_library("ccr-guest"); });

@@ -8,6 +8,9 @@ namespace ccr::driver {
 
 bool links_runtime(const Arguments& arguments);
 
+// These choose another linker than GNU ld, or change only how fast it is and how small its output.
+bool is_for_another_linker(const Argument& argument);
+
 // Links an archive of replacements (library/replace.h). They must come before all that they replace.
 Words replacements(const Toolchain& tools, const std::string& name);
 

@@ -1,78 +1,54 @@
 #include "compiler/driver/private_names.h"
 
-#include <set>
 #include <sstream>
 
 namespace ccr::driver {
 namespace {
 
-using Names = std::set<std::string>;
-
-struct Symbols {
-  Names defined;
-  Names used;
-};
-
-// Of local symbols it takes only the names of section groups, by which the linker drops duplicates.
-Symbols read_symbols(const Words& file) {
-  Symbols symbols;
-  std::istringstream lines(run_quietly(Words{"nm", "--portability"} + file).output);
-  for (std::string line; std::getline(lines, line);) {
-    std::string name, type;
-    std::istringstream(line) >> name >> type;
-    if (type.size() != 1 || line.ends_with(':')) continue;
-    name = name.substr(0, name.find('@'));
-    if (type.find_first_of("Uvw") == 0) symbols.used.insert(name);
-    if (type.find_first_of("BCDGRSTVWinu") == 0) symbols.defined.insert(name);
-  }
-  return symbols;
-}
-
-struct Library {
-  Path archive;
-  Symbols of_archive;
-  Symbols of_shared;
-};
-
 // libssl.a, for one, calls parts of libcrypto.a of which libssl.so has copies.
-Names borrowed_by_archives(const std::vector<Library>& libraries) {
+Names borrowed_by_archives(const Libraries& libraries) {
   Names borrowed;
   for (const Library& library : libraries) {
     for (const std::string& name : library.of_archive.used) {
-      if (!library.of_archive.defined.contains(name) && !library.of_shared.used.contains(name))
+      if (!library.of_archive.defined.contains(name) && !library.module.dynamic.used.contains(name))
         borrowed.insert(name);
     }
   }
   return borrowed;
 }
 
+// So is an export that another module's hides, unless the library calls that one. By -Bsymbolic it does not.
+bool is_private(const std::string& name, const Module& library, const DynamicProgram& program) {
+  const auto exported = library.dynamic.defined.find(name);
+  if (exported == library.dynamic.defined.end()) return true;
+  const auto is_hidden = [&](const std::string& version) {
+    const Module* first = program.first_exporter(name, version);
+    return first != nullptr && first != &library;
+  };
+  return !library.references.contains(name) && std::ranges::all_of(exported->second.versions, is_hidden);
+}
+
 }  // namespace
 
-PrivateArchives keep_names_private(const Libraries& libraries, const TemporaryFolder& folder) {
-  std::vector<Library> all;
-  for (const Path& shared : libraries) {
-    const Path archive = archive_beside(shared);
-    all.push_back({archive, read_symbols({archive}), read_symbols({"--dynamic", shared})});
-  }
-  const Names borrowed = borrowed_by_archives(all);
-
-  PrivateArchives archives;
-  for (const Library& library : all) {
-    const std::string suffix = std::to_string(archives.copies.size());
+void keep_names_private(Libraries& libraries, const DynamicProgram& program, const TemporaryFolder& folder) {
+  const Names borrowed = borrowed_by_archives(libraries);
+  for (Library& library : libraries) {
+    const std::string suffix = std::to_string(library.places.front());
+    Words names;
     std::ostringstream renames;
-    for (const std::string& name : library.of_archive.defined) {
-      if (!library.of_shared.defined.contains(name) && !borrowed.contains(name))
-        renames << name << ' ' << name << ".private." << suffix << '\n';
+    for (const auto& [name, definition] : library.of_archive.defined) {
+      if (borrowed.contains(name) || !is_private(name, library.module, program)) continue;
+      names.push_back(name);
+      renames << name << ' ' << name << ".private." << suffix << '\n';
     }
-    if (renames.view().empty()) continue;
+    if (names.empty() || library.is_opaque) continue;
     const std::string copy = folder.path(suffix + "-" + library.archive.filename().string());
     const Words command{"objcopy", "--redefine-syms", folder.write("renames", renames.view())};
-    if (run_quietly(command + Words{library.archive, copy}).status == 0)
-      archives.copies.emplace(library.archive, copy);
-    else
-      archives.is_complete = false;
+    library.is_opaque = run_quietly(command + Words{library.archive, copy}).status != 0;
+    if (library.is_opaque) continue;
+    library.linked = copy;
+    for (const std::string& name : names) library.of_archive.defined.erase(name);
   }
-  return archives;
 }
 
 }  // namespace ccr::driver

@@ -1,16 +1,12 @@
 // A name that a shared library does not export is its own. In a static link all archives share their names,
-// so the guest gets a copy of each in which those are unique.
+// so that takes a copy of each in which those are unique.
 #pragma once
 
-#include "compiler/driver/shared_libraries.h"
+#include "compiler/driver/dynamic_program.h"
 
 namespace ccr::driver {
 
-struct PrivateArchives {
-  Substitutes copies;       // in the folder
-  bool is_complete = true;  // objcopy cannot change a thin archive, or one of LTO
-};
-
-PrivateArchives keep_names_private(const Libraries& libraries, const TemporaryFolder& folder);
+// Sets each library's `linked`, and takes the renamed symbols out of `of_archive`.
+void keep_names_private(Libraries& libraries, const DynamicProgram& program, const TemporaryFolder& folder);
 
 }  // namespace ccr::driver

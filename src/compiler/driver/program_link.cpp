@@ -4,6 +4,8 @@
 #include <iterator>
 #include <sstream>
 
+#include "compiler/driver/binding_check.h"
+#include "compiler/driver/exports.h"
 #include "compiler/driver/guest_link.h"
 #include "compiler/driver/private_names.h"
 #include "compiler/driver/static_link.h"
@@ -13,6 +15,7 @@ namespace ccr::driver {
 namespace {
 
 using Kind = Argument::Kind;
+using Scope = Substitution::Scope;
 
 constexpr size_t kShownComplaints = 8;
 
@@ -39,19 +42,14 @@ bool is_linked(const Argument& argument) {
   return argument.kind == Kind::kInput && kind != ".h" && kind != ".hh" && kind != ".hpp" && kind != ".hxx";
 }
 
-Path output_of(const Arguments& arguments) {
-  Path output = "a.out";
-  for (const Argument& argument : arguments) {
-    if (argument.kind == Kind::kOption && argument.text.starts_with("-o"))
-      output = argument.value.value_or(argument.text.substr(2));
-  }
-  return output;
-}
+// Ends the attempt at a guest. `ccr create` shows its text.
+struct NoGuest : std::runtime_error {
+  using runtime_error::runtime_error;
+};
 
 // The linker's warnings are about libc, and say nothing of why it failed.
-std::string summarize(const std::string& output) {
-  std::istringstream lines(output);
-  std::string summary = "ccr could not link it statically, which takes a .a file of each of its libraries:";
+std::string summarize(std::string summary, const Outcome& outcome) {
+  std::istringstream lines(outcome.output);
   size_t shown = 0;
   for (std::string line; shown < kShownComplaints && std::getline(lines, line);) {
     if (line.find("warning:") != std::string::npos || line.ends_with(':')) continue;
@@ -70,44 +68,149 @@ Words with_runtime(const Toolchain& tools, const Arguments& arguments) {
          Words{"-T", libraries / "ccr-guest.ld", "-Wl,--strip-debug"};
 }
 
-// Returns why it failed, if it did.
-std::optional<std::string> link_guest(const Toolchain& tools, const StaticLink& link,
-                                      const std::optional<std::string>& input,
-                                      const TemporaryFolder& folder) {
-  for (const Path& shared : link.replaced) {
-    if (std::optional<std::string> reason = why_irreplaceable(shared)) return reason;
-  }
-  const PrivateArchives archives = keep_names_private(link.replaced, folder);
-  Words ending{"-o", folder.path("guest")};
-  if (!link.replaced.empty())
-    ending = ending + Words{"-T", folder.write("order.ld", ordering_script(link.replaced, archives.copies))};
-  const auto attempt = [&](Arguments arguments) {
-    for (Argument& argument : arguments) argument.text = substitute(archives.copies, argument.text);
-    return run_quietly(
-        guest_link_command(tools, parse_arguments(with_runtime(tools, arguments) + ending), folder), input);
-  };
-  // Parts that nothing calls may clash, or need libraries that the program does not name.
-  const Arguments whole = with_whole_libraries(link);
-  if (whole.size() != link.arguments.size()) {
-    const Outcome outcome = attempt(whole);
-    if (outcome.status == 0) return std::nullopt;
-    if (!archives.is_complete && outcome.output.find("multiple definition") != std::string::npos)
-      return summarize(outcome.output);
-  }
-  const Outcome outcome = attempt(link.arguments);
-  return outcome.status == 0 ? std::nullopt : std::optional(summarize(outcome.output));
-}
-
 std::string note_assembly(const std::string& name, const std::string& contents_file) {
   std::ostringstream text;
   text << ".section .note." << name << ", \"a\", @note\n"
        << ".balign 4; .long " << name.size() + 1 << ", 2f - 1f, 1; .asciz " << std::quoted(name)
        << "; .balign 4\n"
        << "1: .incbin " << std::quoted(contents_file) << "\n"
-       << "2: .balign 4\n"
-       << ".section .note.GNU-stack, \"\", @progbits\n";
+       << "2: .balign 4\n";
   return text.str();
 }
+
+class ProgramLink {
+ public:
+  ProgramLink(const Toolchain& tools, const Words& words, const Arguments& arguments)
+      : tools_(tools), words_(words), arguments_(arguments) {
+    if (std::ranges::any_of(arguments,
+                            [](const Argument& one) { return one.is_any_of({"-", "/dev/stdin"}); }))
+      input_.emplace(std::istreambuf_iterator<char>(std::cin), std::istreambuf_iterator<char>());
+  }
+
+  int link_with_guest() {
+    Libraries libraries = find_libraries(tools_, arguments_);
+    const DynamicProgram program(link_trial(), libraries);
+    check_archives(program);
+    keep_names_private(libraries, program, folder_);
+    const Substitution substitution = link_guest(libraries, program);
+    if (std::ranges::none_of(libraries, &Library::is_own))
+      return link_as_asked(compiler::kGuestNote, folder_.path("guest"));
+    link_with_own_archives(substitution);
+    return 0;
+  }
+
+  int link_without_guest(const std::string& reason) {
+    return link_as_asked(compiler::kFailureNote, folder_.write("failure", reason));
+  }
+
+ private:
+  // As words for the linker.
+  Words assemble(const std::string& name, const std::string& text) const {
+    const std::string object = folder_.path("ccr-" + name + ".o");
+    if (run(tools_.compiler + Words{"-c", "-x", "assembler", "-", "-o", object},
+            text + ".section .note.GNU-stack, \"\", @progbits\n") != 0)
+      throw std::runtime_error("could not assemble " + object);
+    return {"-Xlinker", object};
+  }
+
+  Outcome link_quietly(const Words& words) const {
+    return run_quietly(
+        tools_.compiler + tools_.pass + Words{"@" + folder_.write("arguments", join_words(words))}, input_);
+  }
+
+  int link_as_asked(const std::string& note, const std::string& contents_file) const {
+    return run(tools_.compiler + tools_.pass + words_ + assemble("note", note_assembly(note, contents_file)),
+               input_);
+  }
+
+  Path link_trial() const {
+    Arguments arguments = arguments_;
+    std::erase_if(arguments, [](const Argument& one) {
+      return one.is_any_of({"-s", "--strip-all", "-strip-all"}) ||
+             (one.kind == Kind::kOption && one.text.starts_with("-o"));
+    });
+    const Outcome outcome = link_quietly(spell(arguments) + Words{"-o", folder_.path("trial")});
+    if (outcome.status != 0) throw NoGuest(summarize("ccr could not link it under another name:", outcome));
+    return folder_.path("trial");
+  }
+
+  void check_archives(const DynamicProgram& program) const {
+    Words needs = program.module().needs;
+    for (const Library* library : program.loaded()) {
+      if (const std::optional<std::string> reason = why_irreplaceable(*library)) throw NoGuest(*reason);
+      if (library->is_own) needs = std::move(needs) + library->module.needs;
+    }
+    for (const Library* library : program.loaded()) std::erase(needs, library->module.name);
+    for (const std::string& name : Names(needs.begin(), needs.end())) {
+      if (!does_the_distribution_have(tools_, name))
+        throw NoGuest("it loads the shared library " + name +
+                      ". Name that in its link, by -l or by its path, with a .a file beside it");
+    }
+  }
+
+  // Returns why it failed, if it did.
+  std::optional<std::string> try_guest(const Substitution& substitution, const Words& exports) const {
+    const Arguments arguments = make_static(substitution.apply(arguments_, Scope::kAllLibraries, folder_));
+    const Words words = with_runtime(tools_, arguments) + exports +
+                        Words{"-Wl,--cref,--no-demangle", "-Xlinker", "-Map=" + folder_.path("map"), "-o",
+                              folder_.path("guest")};
+    const Outcome outcome = run_quietly(
+        Words{"env", "LC_ALL=C"} + guest_link_command(tools_, parse_arguments(words), folder_), input_);
+    if (outcome.status == 0) return why_bound_otherwise(read_text(folder_.path("map")).value(), substitution);
+    return summarize("ccr could not link it statically, which takes a .a file of each of its libraries:",
+                     outcome);
+  }
+
+  // Returns the substitution that worked.
+  Substitution link_guest(const Libraries& libraries, const DynamicProgram& program) const {
+    const std::string table = table_of_exports(program);
+    const Words exports = table.empty() ? Words{} : assemble("exports", table);
+    const Substitution full{libraries, program}, sparing{libraries, program, true};
+    const std::optional<std::string> reason = try_guest(full, exports);
+    if (!reason) return full;
+    const bool can_spare = std::ranges::any_of(
+        libraries, [&](const Library& one) { return full.is_whole(one) != sparing.is_whole(one); });
+    if (!can_spare) throw NoGuest(*reason);
+    if (const std::optional<std::string> last_reason = try_guest(sparing, exports))
+      throw NoGuest(*last_reason);
+    return sparing;
+  }
+
+  // Nothing shows that a .so file and a .a file have one source, so the program takes the guest's.
+  void link_with_own_archives(const Substitution& substitution) const {
+    Arguments arguments = substitution.apply(arguments_, Scope::kOwnLibraries, folder_);
+    std::erase_if(arguments, is_for_another_linker);
+    const std::string exports = folder_.write("exports", list_of_exports(substitution.program));
+    const Outcome outcome =
+        link_quietly(Words{"-Wl,--start-group"} + spell(arguments) +
+                     Words{"-Wl,--push-state,--as-needed", "-lstdc++", "-lm", "-Wl,--pop-state,--end-group",
+                           "-fuse-ld=bfd", "-Xlinker", "--export-dynamic-symbol-list=" + exports} +
+                     assemble("note", note_assembly(compiler::kGuestNote, folder_.path("guest"))));
+    std::string archives, notices;
+    for (const Library* library : substitution.program.loaded()) {
+      if (!library->is_own) continue;
+      const std::string archive = library->archive;
+      if (std::error_code ignored; last_write_time(library->archive, ignored) != library->archived_at)
+        throw NoGuest(
+            archive +
+            " changed while it was linked. Make the program depend on that file, and link it again");
+      archives += (archives.empty() ? "" : " and ") + archive;
+      notices += program_invocation_short_name + (": linked " + archive) + " in place of " +
+                 library->shared.filename().string() + ", as in the guest\n";
+    }
+    if (outcome.status != 0)
+      throw NoGuest(summarize(
+          "ccr could not link the program itself with " + archives + ", as it must to match its guest:",
+          outcome));
+    std::cerr << outcome.output << notices;
+  }
+
+  const Toolchain& tools_;
+  const Words& words_;
+  const Arguments& arguments_;
+  std::optional<std::string> input_;
+  const TemporaryFolder folder_;
+};
 
 }  // namespace
 
@@ -116,23 +219,12 @@ bool links_program(const Arguments& arguments) {
 }
 
 int link_program(const Toolchain& tools, const Words& words, const Arguments& arguments) {
-  std::optional<std::string> input;
-  if (std::ranges::any_of(arguments, [](const Argument& one) { return one.is_any_of({"-", "/dev/stdin"}); }))
-    input.emplace(std::istreambuf_iterator<char>(std::cin), std::istreambuf_iterator<char>());
-
-  const TemporaryFolder folder;
-  const StaticLink link = make_static(tools, arguments);
-  const std::string libraries = libraries_note(
-      output_of(arguments), link.replaced);  // first, since the build may be writing an archive
-  const std::optional<std::string> failure = link_guest(tools, link, input, folder);
-  std::string note = failure ? note_assembly(compiler::kFailureNote, folder.write("failure", *failure))
-                             : note_assembly(compiler::kGuestNote, folder.path("guest"));
-  if (!libraries.empty())
-    note += note_assembly(compiler::kLibrariesNote, folder.write("libraries", libraries));
-  const std::string object = folder.path("note.o");
-  if (const int status = run(tools.compiler + Words{"-c", "-x", "assembler", "-", "-o", object}, note))
-    return status;
-  return run(tools.compiler + tools.pass + words + Words{"-Xlinker", object}, input);
+  ProgramLink link(tools, words, arguments);
+  try {
+    return link.link_with_guest();
+  } catch (const NoGuest& reason) {
+    return link.link_without_guest(reason.what());
+  }
 }
 
 }  // namespace ccr::driver

@@ -1,4 +1,5 @@
-// Links a program with a `main` twice: as a guest, and then as it was asked for, with the guest inside.
+// Links a program with a `main` three times: as it was asked for, to learn what the loader would do; as a
+// guest that does the same; and with that guest inside, from the same archives of its own libraries.
 #pragma once
 
 #include "compiler/driver/command_line.h"
@@ -8,8 +9,8 @@ namespace ccr::driver {
 
 bool links_program(const Arguments& arguments);
 
-// `arguments` are `words`, parsed. Returns the status of the second link, since a build must go on as it
-// would without ccr.
+// `arguments` are `words`, parsed. If there can be no guest, it links as it was asked to, with the reason
+// inside, and returns that link's status: a build must go on as it would without ccr.
 int link_program(const Toolchain& tools, const Words& words, const Arguments& arguments);
 
 }  // namespace ccr::driver

@@ -1,17 +1,19 @@
 #include "compiler/driver/shared_libraries.h"
 
-#include <ranges>
+#include <fstream>
 #include <sstream>
-#include <utility>
 
-#include "compiler/embedding.h"
+#include "compiler/driver/static_link.h"
 
 namespace ccr::driver {
 namespace {
 
+using Kind = Argument::Kind;
+
 bool is_shared(const Path& file) {
   const std::string name = file.filename();
-  return name.substr(0, name.find_last_not_of(".0123456789") + 1).ends_with(".so");
+  std::error_code ignored;
+  return name.substr(0, name.find_last_not_of(".0123456789") + 1).ends_with(".so") && exists(file, ignored);
 }
 
 Path with_ending(const Path& shared, const char* ending) {
@@ -19,62 +21,19 @@ Path with_ending(const Path& shared, const char* ending) {
   return shared.parent_path() / (name.substr(0, name.rfind(".so")) + ending);
 }
 
-struct LoadedLibrary {
-  Path file;
-  std::string name;
-  Words needs;
-  bool is_ordered = false;
-};
-
-LoadedLibrary read_dynamic_section(const Path& shared) {
-  LoadedLibrary library{shared, shared.filename()};
-  std::istringstream words(run_quietly({"objdump", "-p", shared}).output);
-  for (std::string word; words >> word;) {
-    if (word == "SONAME") words >> library.name;
-    if (word == "NEEDED" && words >> word) library.needs.push_back(Path(word).filename());
-  }
-  return library;
+bool is_of_the_distribution(const Path& file) {
+  std::error_code ignored;
+  return weakly_canonical(file, ignored).string().starts_with("/usr/lib");
 }
 
-void add_after_its_needs(LoadedLibrary& library, std::vector<LoadedLibrary>& all, Libraries& order) {
-  if (std::exchange(library.is_ordered, true)) return;
-  for (const std::string& name : library.needs) {
-    const auto needed = std::ranges::find(all, name, &LoadedLibrary::name);
-    if (needed != all.end()) add_after_its_needs(*needed, all, order);
-  }
-  order.push_back(library.file);
-}
-
-// The loader begins with the last.
-Libraries in_order_of_construction(const Libraries& libraries) {
-  std::vector<LoadedLibrary> all;
-  for (const Path& shared : libraries | std::views::reverse) all.push_back(read_dynamic_section(shared));
-  Libraries order;
-  for (LoadedLibrary& library : all) add_after_its_needs(library, all, order);
-  return order;
-}
-
-std::string as_pattern(std::string path) {
-  const auto may_be_syntax = [](unsigned char letter) {
-    return std::isalnum(letter) == 0 && letter != '/' && letter != '.';
-  };
-  std::ranges::replace_if(path, may_be_syntax, '?');
-  return path;
-}
-
-}  // namespace
-
-std::string substitute(const Substitutes& substitutes, const std::string& file) {
-  const auto found = substitutes.find(file);
-  return found == substitutes.end() ? file : found->second;
+bool is_of_the_toolchain(const Argument& argument) {
+  return argument.is_any_of({"-lc", "-lm", "-ldl", "-lpthread", "-lrt", "-lstdc++", "-lgcc_s"});
 }
 
 // The linker is asked, since it also searches LIBRARY_PATH and folders of its own. It first names what it
-// found.
-std::optional<Path> find_shared(const Toolchain& tools, const Argument& library, const Arguments& arguments) {
-  if (!library.text.starts_with('-'))
-    return is_shared(library.text) ? std::optional<Path>(library.text) : std::nullopt;
-  if (!library.text.starts_with("-l")) return std::nullopt;
+// found, and if that is a script, then what the script names.
+std::vector<Path> trace_library(const Toolchain& tools, const Argument& library, const Arguments& arguments) {
+  if (library.text.starts_with('-') ? !library.text.starts_with("-l") : !is_shared(library.text)) return {};
   Arguments search;
   std::ranges::copy_if(arguments, std::back_inserter(search), [](const Argument& argument) {
     return argument.starts_with_any_of({"-L", "--library-path=", "--sysroot"});
@@ -82,56 +41,71 @@ std::optional<Path> find_shared(const Toolchain& tools, const Argument& library,
   const TemporaryFolder folder;
   const Words trial{"-w",          "-shared", "-nostdlib",          "-fuse-ld=bfd",
                     "-Wl,--trace", "-o",      folder.path("trial"), library.text};
-  const std::string trace = run_quietly(tools.compiler + spell(search) + trial).output;
-  const Path found = trace.substr(0, trace.find('\n'));
-  std::error_code ignored;
-  return is_shared(found) && exists(found, ignored) ? std::optional(found) : std::nullopt;
+  std::istringstream lines(run_quietly(tools.compiler + spell(search) + trial).output);
+  std::vector<Path> files;
+  for (std::string line; std::getline(lines, line);) files.emplace_back(line);
+  return files;
 }
 
-Path archive_beside(const Path& shared) { return with_ending(shared, ".a"); }
+Library read_library(const std::vector<Path>& trace) {
+  const Path archive = with_ending(trace.front(), ".a");
+  std::error_code ignored;
+  Library library{.shared = trace.front(),
+                  .archive = archive,
+                  .archived_at = last_write_time(archive, ignored),
+                  .is_own = !is_of_the_distribution(trace.front()) || !is_of_the_distribution(archive),
+                  .of_archive = read_symbols(archive),
+                  .linked = archive};
+  std::string magic;
+  std::getline(std::ifstream(archive), magic);
+  library.is_opaque = magic == "!<thin>" || library.of_archive.are_of_lto;
+  for (const Path& file : trace) {
+    if (library.module.dynamic.defined.empty() && library.module.references.empty() && is_shared(file))
+      library.module = read_module(file);
+  }
+  return library;
+}
+
+}  // namespace
+
+Libraries find_libraries(const Toolchain& tools, const Arguments& arguments) {
+  Libraries libraries;
+  const bool is_all_static = std::ranges::any_of(arguments, [](const Argument& one) {
+    return one.kind == Kind::kOption && one.is_any_of({"-static", "--static", "-static-pie"});
+  });
+  std::vector<bool> wants_archives{is_all_static};  // the linker's stack of states
+  for (size_t index = 0; index < arguments.size();
+       index += std::max<size_t>(count_unwanted(arguments[index]), 1)) {
+    const Argument& next = arguments[index];
+    if (next.is_any_of({"-Bstatic", "-dn", "-non_shared", "-static"})) wants_archives.back() = true;
+    if (next.is_any_of({"-Bdynamic", "-dy", "-call_shared"})) wants_archives.back() = false;
+    if (next.text == "--push-state") wants_archives.push_back(wants_archives.back());
+    if (next.text == "--pop-state" && wants_archives.size() > 1) wants_archives.pop_back();
+    if (wants_archives.back() || is_of_the_toolchain(next)) continue;
+    const std::vector<Path> trace = trace_library(tools, next, arguments);
+    if (trace.empty() || !is_shared(trace.front())) continue;
+    auto known = std::ranges::find_if(
+        libraries, [&](const Library& one) { return equivalent(one.shared, trace.front()); });
+    if (known == libraries.end()) known = libraries.insert(known, read_library(trace));
+    known->places.push_back(index);
+  }
+  return libraries;
+}
 
 // An archive has no version in its name. It is installed together with the plain .so file.
-std::optional<std::string> why_irreplaceable(const Path& shared) {
-  const std::string need = "it needs the shared library " + shared.string();
-  const Path plain = with_ending(shared, ".so");
+std::optional<std::string> why_irreplaceable(const Library& library) {
+  const std::string need = "it needs the shared library " + library.shared.string();
+  const Path plain = with_ending(library.shared, ".so");
   std::error_code ignored;
-  if (!exists(archive_beside(shared), ignored))
-    return need + ". Build a .a file beside that, and link it again";
-  if (equivalent(shared, plain, ignored)) return std::nullopt;
-  return need + ", and " + archive_beside(shared).string() + " may be of another version, since " +
-         plain.string() + " is no link to it";
+  if (!exists(library.archive, ignored)) return need + ". Build a .a file beside that, and link it again";
+  if (equivalent(library.shared, plain, ignored)) return std::nullopt;
+  return need + ", and " + library.archive.string() + " may be of another version, since " + plain.string() +
+         " is no link to it";
 }
 
-bool is_of_the_distribution(const Path& shared) {
-  return weakly_canonical(shared).string().starts_with("/usr/lib");
-}
-
-// Each list begins before the linker's own, and runs on into it. Destructors run from the end.
-std::string ordering_script(const Libraries& libraries, const Substitutes& substitutes) {
-  Words archives{"*/libc.a", "*/libgcc.a", "*/libstdc++.a"};
-  for (const Path& shared : in_order_of_construction(libraries))
-    archives.push_back(as_pattern(substitute(substitutes, archive_beside(shared))));
-  std::ostringstream script;
-  for (const char* list : {"init_array", "fini_array"}) {
-    script << "SECTIONS { ." << list << ".libraries ALIGN(8) : {\nHIDDEN(__" << list << "_start = .);\n";
-    for (const std::string& archive : archives) {
-      script << "KEEP(\"" << archive << ":*\"(SORT_BY_INIT_PRIORITY(." << list << ".*)))\n"
-             << "KEEP(\"" << archive << ":*\"(." << list << "))\n";
-    }
-    script << "} } INSERT BEFORE ." << list << ";\n";
-  }
-  return script.str();
-}
-
-// The distribution's differ from one machine to the next, and are meant to work alike.
-std::string libraries_note(const Path& program, const Libraries& libraries) {
-  std::ostringstream note;
-  for (const Path& shared : libraries) {
-    if (is_of_the_distribution(shared)) continue;
-    for (const Path& file : {shared, archive_beside(shared)})
-      note << compiler::fingerprint(read_text(file).value_or("")) << ' ' << absolute(file).string() << '\0';
-  }
-  return note.view().empty() ? "" : absolute(program).string() + '\0' + note.str();
+bool does_the_distribution_have(const Toolchain& tools, const std::string& module_name) {
+  const std::string answer = run_quietly(tools.compiler + Words{"-print-file-name=" + module_name}).output;
+  return is_of_the_distribution(answer.substr(0, answer.find('\n')));
 }
 
 }  // namespace ccr::driver

@@ -1,30 +1,29 @@
-// The shared libraries of a program with a `main`, and how the archive beside each takes its place in the
-// guest.
+// The shared libraries that the link of a program with a `main` names, each with the archive beside it.
 #pragma once
 
-#include <map>
-
 #include "compiler/driver/command_line.h"
+#include "compiler/driver/symbols.h"
 #include "compiler/driver/toolchain.h"
 
 namespace ccr::driver {
 
-using Libraries = std::vector<Path>;                     // shared ones, in the order of the link
-using Substitutes = std::map<std::string, std::string>;  // for some archives, the file to link instead
+struct Library {
+  Path shared;  // as the linker finds it, which may be a script
+  Path archive;
+  std::filesystem::file_time_type archived_at;
+  bool is_own;  // not the distribution's, so the program takes the archive too
+  Module module;
+  Symbols of_archive;
+  std::vector<size_t> places;  // the arguments that name it
+  Path linked;                 // the archive, or a copy by private_names.h
+  // It is thin, or for LTO. So its names cannot be changed, and a link's map does not show which code is its.
+  bool is_opaque = false;
+};
+using Libraries = std::vector<Library>;
 
-std::string substitute(const Substitutes& substitutes, const std::string& file);
+Libraries find_libraries(const Toolchain& tools, const Arguments& arguments);
 
-// The one that an ordinary link takes for that one of its arguments, if any.
-std::optional<Path> find_shared(const Toolchain& tools, const Argument& library, const Arguments& arguments);
-
-Path archive_beside(const Path& shared);
-std::optional<std::string> why_irreplaceable(const Path& shared);
-bool is_of_the_distribution(const Path& shared);
-
-// A linker script that runs the archives' constructors and destructors when the loader would run the
-// libraries'.
-std::string ordering_script(const Libraries& libraries, const Substitutes& substitutes);
-
-std::string libraries_note(const Path& program, const Libraries& libraries);  // see compiler/embedding.h
+std::optional<std::string> why_irreplaceable(const Library& library);
+bool does_the_distribution_have(const Toolchain& tools, const std::string& module_name);
 
 }  // namespace ccr::driver

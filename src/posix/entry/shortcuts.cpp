@@ -1,11 +1,13 @@
 // libc's functions that go straight to the layer. The clocks must, since the vDSO makes no system call. The
 // others save a signal each, which would cost more than most requests do.
+#include <dlfcn.h>
 #include <poll.h>
 #include <pthread.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 
+#include "compiler/embedding.h"
 #include "library/replace.h"
 #include "posix/base/calls.h"
 #include "posix/entry/dispatch.h"
@@ -128,6 +130,23 @@ CCR_REPLACE(select, int, (int count, fd_set* readable, fd_set* writable, fd_set*
 CCR_REPLACE(dlopen, void*, (const char* path, int flags)) {
   if (const Uninterrupted meanwhile; path != nullptr) report(Reason::kSharedLibrary);
   return real_dlopen(path, flags);
+}
+
+struct Export {
+  const char* name;
+  void* address;
+};
+extern "C" [[gnu::weak]] const Export kExports[] asm(CCR_EXPORTS_SYMBOL);
+
+// The only handle that dlopen gives is the program's. The original fails, and so sets dlerror.
+CCR_REPLACE(dlsym, void*, (void* handle, const char* name)) {
+  for (const Export* entry = kExports; handle != RTLD_NEXT && entry != nullptr && entry->name != nullptr;
+       ++entry) {
+    if (entry->address != nullptr && std::strcmp(entry->name, name) == 0) return entry->address;
+  }
+  void* const address = real_dlsym(handle, name);
+  if (const Uninterrupted meanwhile; address == nullptr) report(Reason::kSharedLibrary, 2);
+  return address;
 }
 
 // libc has most character sets in modules, which it loads by a call of its own.

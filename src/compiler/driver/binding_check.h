@@ -1,0 +1,14 @@
+// A static link has one definition of each name, and chooses it by other rules than the loader: a strong one
+// beats a weak one, and visibility and versions count for nothing. So a guest's link is compared with what
+// the loader would do.
+#pragma once
+
+#include "compiler/driver/static_link.h"
+
+namespace ccr::driver {
+
+// `map` is GNU ld's, in English, with --cref and --no-demangle. Returns the first name that it binds
+// otherwise.
+std::optional<std::string> why_bound_otherwise(const std::string& map, const Substitution& link);
+
+}  // namespace ccr::driver

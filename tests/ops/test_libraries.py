@@ -1,0 +1,230 @@
+"""A program with shared libraries does as with the plain compiler, and so does its guest, or that is refused.
+
+Each case is a script that builds `program` with $CC. It has a SERVER, which says what `answer` gives.
+"""
+
+import os
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from harness.processes import run
+from operating import NICE, Client, create_server, expect
+from test_builds import SERVER, refusal
+from test_compilers import ARCHIVERS, COMPILERS, prefix  # noqa: F401
+
+PRELUDE = r"""
+# library NAME SOURCES FLAGS: libNAME.a and libNAME.so, with a member for each part between bars.
+library() {
+  name=$1 rest="$2|" objects=; shift 2
+  while [ -n "$rest" ]; do
+    file=$name${#rest}; echo "${rest%%|*}" >$file.$KIND; rest=${rest#*|}
+    $CC -w -fPIC $FLAGS -c $file.$KIND; objects="$objects $file.o"
+  done
+  rm -f lib$name.a; $AR ${ARCHIVE:-rc} lib$name.a $objects
+  $CC -w -shared $FLAGS $objects -L. -Wl,-rpath,"$PWD" "$@" -o lib$name.so
+}
+# program SOURCE FLAGS
+program() {
+  echo "$1" | cat - ../server.c >main.$KIND; shift
+  $CC -w $FLAGS main.$KIND -L. -Wl,-rpath,"$PWD" "$@" -o program
+}
+in_cxx() { CC=$CXX KIND=cpp; }
+KIND=c WEAK='__attribute__((weak))' EARLY='__attribute__((constructor)) static void'
+SHOWN='__attribute__((visibility("default")))'
+FEES='library fees "int fee() { return 1; }"'
+USER='int fee(); int answer() { return fee(); }'
+"""
+ORDER = r"""in_cxx; step='extern int order; static int step = order = 10 * order +'
+    mkdir 'c++ [x]'; cd c++*; cp ../../server.c ..
+    library base "int order; $step 1;"
+    library user "$step 2; int answer() { return order; } | $step 3;" -lbase
+    program "$step 5; int answer(); [[gnu::constructor(101)]] void first() { order = 10 * order + 4; }" \
+        -L"$PWD" -Wl,--gc-sections -lbase -luser
+    mv program .."""
+PRIVATE = r"""in_cxx; FLAGS="$FLAGS -fvisibility=hidden"
+    rate() { echo "struct Rate { int value; Rate() : value($1) {} }; int rate() { return Rate().value; }"; }
+    library fee "int rate(); $SHOWN int fee() { return rate(); } | $(rate 1)"
+    library tax "int rate(); $SHOWN int tax() { return rate(); } | $(rate 2)"
+    program "$(rate 3) int fee(), tax(); int answer() { return 100 * fee() + 10 * tax() + rate(); }" \
+        "$PWD"/libfee.so "$PWD"/libtax.so"""
+UNUSED = """library fees "int rate; int fee() { return rate; }"
+    library unused "extern int rate; $EARLY begin() { rate = 5; }"
+    """
+OVERRIDDEN = """library fees "int rate(); int fee() { return rate(); } | int rate() { return 1; } $MORE" $LINK
+    program "int rate() { return 2; } int fee(); int answer() { return 10 * rate() + fee(); }" -lfees $OWN"""
+TWICE = """library one "int rate(); int one() { return $MORE 0; } | int rate() { return 1; }" $ONE
+    library two "int rate(); int two() { return rate(); } | int rate() { return 2; }" $TWO
+    program "int one(), two(); int answer() { return one() + two(); }" -lone -ltwo"""
+VERSIONS = """echo 'ONE { *; };' >one; echo 'TWO { *; };' >two
+    ONE=-Wl,--version-script=one TWO=-Wl,--version-script=two MORE='10 * rate() +';"""
+WEAK = """library fees "int other() { return 0; } int fee() { return 2; } $MORE"
+    program "$WEAK int fee() { return 1; } int other(); int answer() { return fee() + other(); }" -lfees"""
+CALLED = "MORE='| int fee(); int twice() { return 2 * fee(); }';"
+LOOK_UP = r"""library fees "int tax() { return 2; } | int fee() { return 0; } __thread int local;"
+    program '#include <dlfcn.h>
+        int fee(); int own() { return 1; }
+        int call(void* in, char* name) { int (*found)() = dlsym(in, name); return found ? found() : 9; }
+        int answer() {
+          return fee() + 100 * call(RTLD_DEFAULT, "own") + 10 * call(dlopen(0, RTLD_NOW), "tax") +
+                 call(RTLD_DEFAULT, "absent");
+        }' -D_GNU_SOURCE -lfees """
+LTO = "FLAGS='-O2 -flto';"
+PLAIN = 'eval $FEES; program "$USER" -lfees'
+
+ALIKE = {
+    "constructors": (ORDER, "12345"),
+    "private-names": (PRIVATE, "123"),
+    "as-needed": (UNUSED + 'program "$USER" -Wl,--as-needed -lfees -lunused', "0"),
+    "not-as-needed": (UNUSED + 'program "$USER" -Wl,--no-as-needed -lfees -lunused', "5"),
+    "unneeded-without-archive": (UNUSED + 'rm libunused.a; program "$USER" -lfees -lunused', "0"),
+    "overridden": (OVERRIDDEN, "22"),
+    "symbolic": ("LINK=-Wl,-Bsymbolic;" + OVERRIDDEN, "21"),
+    "twice": (TWICE, "1"),
+    "weak-and-uncalled": (WEAK, "1"),
+    "weak-in-the-library": (
+        """library fees "$WEAK int rate() { return 1; } int fee() { return rate(); }"
+        program "int rate() { return 2; } $USER" -lfees""",
+        "2",
+    ),
+    "weak-reference": (
+        'program "$WEAK char* zlibVersion(); int answer() { return !!zlibVersion; }" -Wl,--no-as-needed -lz',
+        "1",
+    ),
+    "parts-of-others-in-the-program": (
+        """library fees "int rate = 1; int fee() { return rate; }"
+        program "extern int rate; extern char** environ; int fee(), atexit(int (*)());
+            int answer() { rate += !!environ + !atexit(fee); return fee(); }" -lfees""",
+        "3",
+    ),
+    "dlsym": (LOOK_UP + "-rdynamic", "129"),
+    "dlsym-of-no-export": (LOOK_UP, "929"),
+    "old-version": (
+        """echo 'V1 { global: fee; local: *; }; V2 { fee; } V1;' >map
+        library fees 'int old() { return 1; } int new() { return 2; }
+            asm(".symver old, fee@V1; .symver new, fee@@V2");' -Wl,--version-script=map
+        program "$USER" -lfees""",
+        "2",
+    ),
+    "script": (
+        """eval $FEES; mv libfees.so libfees.so.1; echo "INPUT(libfees.so.1)" >libfees.so
+        program "$USER" -lfees""",
+        "1",
+    ),
+    "response-file": ('eval $FEES; echo -l:libfees.so >more; program "$USER" @more -s -fuse-ld=gold', "1"),
+    "library-in-cxx": (
+        """(in_cxx; library fees 'extern "C" int fee() { try { throw 1; } catch (int one) { return one; } }')
+        program "$USER" -lfees""",
+        "1",
+    ),
+    "lto": (LTO + PLAIN, "1"),
+    "thin": ("ARCHIVE=rcT;" + PLAIN, "1"),
+}
+
+NEWER = "eval $FEES; echo 'int fee() { return 2; }' >new.c; mkdir new; $CC -fPIC -shared new.c -o"
+CLASH = "multiple definition of `rate"
+REFUSED = {
+    "weak": (CALLED + WEAK, "name fee is defined twice"),
+    "weak-lto": (LTO + CALLED + WEAK, "name fee is defined twice"),
+    "weak-beside-libc": (
+        """program "$WEAK int getopt(int count, char* const* words, const char* letters) { return 7; }
+            int getopt_long(); void* kept = getopt_long; int answer() { return getopt(0, 0, 0); }" """,
+        "name getopt is defined twice",
+    ),
+    "hidden": ("OWN=-fvisibility=hidden;" + OVERRIDDEN, "name rate is defined twice"),
+    "versions": (VERSIONS + TWICE, "name rate is defined twice"),
+    "thin-private-names": ("ARCHIVE=rcT;" + PRIVATE, "multiple definition"),
+    "lto-private-names": (LTO + PRIVATE, "multiple definition"),
+    "overridden-with-a-constructor": ('MORE="| $EARLY begin() {}";' + OVERRIDDEN, CLASH),
+    "wrapped": (
+        """library fees "int rate(); int fee() { return rate(); } | int rate() { return 1; }"
+        program "int __wrap_rate() { return 2; } $USER" -Wl,--wrap=rate -lfees""",
+        "--wrap=rate also catches the calls within ./libfees.so",
+    ),
+    "shared-section": (
+        """entry='__attribute__((section("rates"), used)) static int entry;'
+        library fees "$entry extern int __start_rates[], __stop_rates[];
+            int fee() { return __stop_rates - __start_rates; }"
+        program "$entry $USER" -lfees""",
+        "by __start_rates, also the section of the program",
+    ),
+    "unnamed": (
+        UNUSED + """library user "int fee(); int answer() { return fee(); }" -Wl,--no-as-needed -lunused
+        program "int answer();" -luser -lfees""",
+        "loads the shared library libunused.so",
+    ),
+    "no-archive": (
+        f"""{NEWER} new/libfees.so; mkdir old; mv libfees.* old
+        LIBRARY_PATH=new:old program "$USER" -lfees -Wl,-rpath,new""",
+        "new/libfees.so. Build a .a",
+    ),
+    "another-version": (f'{NEWER} libfees.so.2; program "$USER" -l:libfees.so.2', "another version"),
+    "not-for-a-pie": (
+        """library fees "int rate = 1; int fee() { return rate; } int* at() { return &rate; }"
+        $CC -fno-pic -c fees*.c; $AR rc libfees.a fees*.o; program "$USER" -lfees""",
+        "could not link the program itself with ./libfees.a",
+    ),
+}
+FOR_CLANG = {"constructors", "private-names", "as-needed", "dlsym", "lto", "weak-lto", "lto-private-names"}
+
+
+@pytest.fixture
+def builder(prefix, tmp_path):  # noqa: F811
+    (tmp_path / "server.c").write_text(SERVER)
+
+    def build(name, script, compiler="gcc", with_ccr=True):
+        """Returns the program, what it answers by itself, and what its build printed."""
+        (folder := tmp_path / name).mkdir()
+        settings = dict(zip(("CCR_CC", "CCR_CXX"), COMPILERS[compiler]), AR=ARCHIVERS[compiler])
+        drivers = [prefix / "bin/ccr-cc", prefix / "bin/ccr-c++"] if with_ccr else COMPILERS[compiler]
+        settings.update(zip(("CC", "CXX"), drivers))
+        command = [*NICE, "bash", "-ec", PRELUDE + script]
+        done = subprocess.run(command, cwd=folder, env=os.environ | settings, capture_output=True, text=True)
+        assert done.returncode == 0, f"{name}: {done.stderr}"
+        return folder / "program", run(["env", "-C", folder, "./program", "alone"]), done.stderr
+
+    return build
+
+
+def build_all(builder, cases, compiler):
+    """Yields each case's name, program, answer and expectation. The plain compiler's answers alike."""
+
+    def build(name):
+        script, expected = cases[name]
+        program, alone, _ = builder(name, script, compiler)
+        assert alone == builder(f"{name}-plain", script, compiler, with_ccr=False)[1], name
+        return name, program, alone, expected
+
+    with ThreadPoolExecutor(2) as pool:
+        yield from pool.map(build, [name for name in cases if compiler == "gcc" or name in FOR_CLANG])
+
+
+def ask_workload(scope, cluster, program):
+    answer = Client(scope, create_server(cluster, "app", program)).hear()
+    expect(cluster, 0, "delete", "app", "--yes")
+    return answer
+
+
+@pytest.mark.parametrize("compiler", COMPILERS)
+def test_the_guest_answers_alike(scope, cluster, builder, compiler):
+    for name, program, alone, expected in build_all(builder, ALIKE, compiler):
+        assert [alone, ask_workload(scope, cluster, program)] == [expected] * 2, name
+
+
+@pytest.mark.parametrize("compiler", COMPILERS)
+def test_a_guest_that_would_not_is_refused(cluster, builder, compiler):
+    for name, program, _, reason in build_all(builder, REFUSED, compiler):
+        assert reason in refusal(cluster, program), name
+
+
+def test_the_program_runs_the_archive_too(scope, cluster, builder):
+    script = f'{NEWER} libfees.so; program "$USER" -lfees'
+    program, alone, printed = builder("stale", script)
+    assert printed == "ccr-cc: linked ./libfees.a in place of libfees.so, as in the guest\n"
+    assert [alone, ask_workload(scope, cluster, program)] == ["1", "1"]
+
+
+def test_an_archive_that_changes_during_the_link_is_refused(cluster, builder):
+    script = r"""eval $FEES; printf '#!/bin/sh\ntouch libfees.a; exec "$@"' >toucher; chmod +x toucher
+        program "$USER" -lfees -wrapper ./toucher"""
+    assert "libfees.a changed while it was linked" in refusal(cluster, builder("racing", script)[0])
