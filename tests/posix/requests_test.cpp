@@ -100,6 +100,22 @@ TEST(Requests, ASleeperHoldsNoAnswerUntilItsClientIsTimedOut) {
   }
 }
 
+// Another client's input does not keep a wait from ending.
+TEST(Requests, ALongOneTimesOutNoClientWhoseInputItHoldsBack) {
+  for (const auto& [speaker, outcome] :
+       {std::pair(kCulprit, "timed out\n"), {TestHost::kClient, "in time\n"}}) {
+    ServerHost host;
+    EXPECT_EQ(host.ask("wait_beside_a_long_request\n"), "ready");
+    host.guest().set_pacing({.paused = true});
+    host.close_epoch();
+    host.push(EventKind::kOpen, kCulprit);
+    host.push(EventKind::kData, kCulprit, "compute_for_long\n");
+    host.push(EventKind::kData, speaker, speaker == kCulprit ? "constructors\n" : "in time\n");
+    host.guest().set_pacing({});
+    EXPECT_EQ(host.await_notes(TestHost::kClient), outcome);
+  }
+}
+
 TEST(Requests, ALateCrashOnAFullHeapBlamesNoConnection) {
   ServerHost host;
   host.push(EventKind::kRoute, ConnectionId{1} << kSlotShift);

@@ -93,8 +93,11 @@ bool is_timer_set() {
 
 bool has_input() { return guest::shared().input.written.load() != guest::shared().input.read.load(); }
 
+uint64_t end_of_taken_input() { return guest::runtime().end_of_taken_input(); }
+uint64_t end_of_arrived_input() { return guest::shared().input.written.load(); }
+
 Waiting later_input() {
-  const uint64_t first = guest::runtime().end_of_taken_input(), end = guest::shared().input.written.load();
+  const uint64_t first = end_of_taken_input(), end = end_of_arrived_input();
   for (uint64_t position = first; position < end;) {
     const std::optional<Event> event = event_at(position);
     if (!event || event->kind == EventKind::kOpen || event->kind == EventKind::kData) return Waiting::kClient;
@@ -104,8 +107,8 @@ Waiting later_input() {
 }
 
 void for_each_later_sender(void (*visit)(ConnectionId)) {
-  const uint64_t end = guest::shared().input.written.load();
-  for (uint64_t position = guest::runtime().end_of_taken_input(); position < end;) {
+  const uint64_t end = end_of_arrived_input();
+  for (uint64_t position = end_of_taken_input(); position < end;) {
     const std::optional<Event> event = event_at(position);
     if (!event) return;
     if (event->kind == EventKind::kData) visit(event->connection);

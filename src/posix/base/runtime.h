@@ -40,6 +40,9 @@ bool is_timer_set();
 bool has_input();  // the event that is being handled counts
 enum class Waiting : uint8_t { kNothing, kOther, kClient };
 Waiting later_input();  // behind that event
+// Places in this process's input. The first is behind the event that is being handled.
+uint64_t end_of_taken_input();
+uint64_t end_of_arrived_input();
 void for_each_later_sender(void (*visit)(ConnectionId));
 bool is_epoch_wanted();
 Suspect suspect();

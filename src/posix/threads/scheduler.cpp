@@ -10,6 +10,7 @@ namespace {
 // The first tick may come at any time, so only the second shows that a slice has been long.
 constexpr int kReadyTicks = 2, kBusyTicks = 1;
 constexpr Duration kBusySlice = 500us;
+constexpr Duration kBacklogLookInterval = 1ms;
 constexpr int kPollsBeforeYield = 16;
 
 using Queue = List<Thread, &Thread::in_queue>;
@@ -60,6 +61,16 @@ void wait_in(Queue& queue) {
 // Until then libc is starting, and its one thread has nothing to switch to.
 bool has_scheduler() { return scratch().scheduler_stack != 0; }
 
+// Input waits while another thread has a request. As on Linux, what came in time must not be taken for
+// silence. A place that an earlier process noted is only a bound.
+bool may_have_timely_input(Thread& thread) {
+  if (thread.awaited != Awaited::kClients || runtime::later_input() != runtime::Waiting::kClient)
+    return false;
+  const uint64_t arrived = runtime::end_of_arrived_input();
+  if (thread.timely_input_end == 0 || thread.timely_input_end > arrived) thread.timely_input_end = arrived;
+  return runtime::end_of_taken_input() < thread.timely_input_end;
+}
+
 }  // namespace
 
 void give_request_to_ready_threads() {
@@ -105,6 +116,7 @@ void interrupt(Thread& thread) {
 }
 
 void Thread::ring(Moment /*due*/) {
+  if (state == State::kBlocked && may_have_timely_input(*this)) return set(after(kBacklogLookInterval));
   timed_out = state == State::kBlocked;
   wake(*this);
 }
@@ -119,6 +131,7 @@ long block(Moment deadline, Awaited awaited) {
   if (!has_scheduler()) guest::die({"has a malloc that waits while libc starts"});
   self.state = Thread::State::kBlocked;
   self.timed_out = false;
+  self.timely_input_end = 0;
   self.awaited = awaited;
   note_wait(deadline);
   self.set(deadline);

@@ -55,6 +55,7 @@ struct Thread final : Allocated, Alarm {
   bool is_followed = false;  // see loose_ends.h, for the next as well
   uint16_t idle_place = 0;
   ConnectionId client = kNoConnection;
+  uint64_t timely_input_end = 0;  // once its wait for clients is due: where the input ended then
   Duration cpu_time{};
 
   int id = 0;

@@ -10,6 +10,7 @@
 #include <filesystem>
 #include <fstream>
 #include <mutex>
+#include <semaphore>
 #include <shared_mutex>
 #include <thread>
 #include <utility>
@@ -145,6 +146,21 @@ CASE(public_admin_port_first) {
 // The rest are for the server with a thread for each client.
 CASE(report_and_abort) { report_and_abort(); }
 CASE(spin) { answer("spin"); }
+
+// It says what came of a wait of 300 ms for its client, which begins once another has asked it to compute.
+std::binary_semaphore computing(0);
+
+CASE(wait_beside_a_long_request) {
+  write(client(), "ready", 5);
+  computing.acquire();
+  pollfd input{client(), POLLIN};
+  note(poll(&input, 1, 300) == 1 ? hear() : "timed out");
+}
+
+CASE(compute_for_long) {
+  computing.release();
+  compute(900ms);
+}
 
 std::mutex contended;
 
