@@ -10,12 +10,7 @@
 namespace ccr::gateway {
 namespace {
 
-// A client whose backlog is over the workload's limit stays while it reads, up to this many times the limit.
-constexpr uint64_t kClientOverdraft = 8;
-constexpr Duration kStalledAfter = 250ms;
-// All backlogs together stay within this many times the limit, or kMinTotalBacklog if that is more.
-constexpr uint64_t kTotalOverdraft = 16;
-constexpr uint64_t kMinTotalBacklog = kGiB;
+using protocol::Connection;
 
 constexpr Duration kLinger = 5s;
 constexpr std::chrono::seconds kIdleBeforeProbe = 30s;
@@ -24,6 +19,30 @@ constexpr int kLooksPerSilence = 20;
 constexpr int kArrivalsPerTurn = 16;
 
 bool all_acknowledged(const Fd& socket) { return net::delivery_of(socket.get()).outstanding_bytes == 0; }
+
+ClientState to_estate(ConnectionId id, const Connection::State& state) {
+  return {.id = id,
+          .input_ended = state.input == Connection::Input::kEnded,
+          .output_ended = state.output != Connection::Output::kOpen,
+          .guest_closed = state.guest >= Connection::Guest::kClosed,
+          .window_bytes = state.window_bytes,
+          .held_input = state.held,
+          .flow = {state.input_credit, static_cast<uint64_t>(state.output_taken),
+                   state.guest == Connection::Guest::kShut, state.output == Connection::Output::kReset}};
+}
+
+Connection::State from_estate(const ClientState& client) {
+  Connection::State state{.input_credit = client.flow.input_credit,
+                          .output_taken = static_cast<int64_t>(client.flow.output_taken),
+                          .window_bytes = client.window_bytes,
+                          .held = Blob::copy_of(client.held_input.view())};
+  if (client.flow.guest_shut) state.guest = Connection::Guest::kShut;
+  if (client.guest_closed) state.guest = Connection::Guest::kClosed;
+  if (client.input_ended) state.input = Connection::Input::kEnded;
+  if (client.output_ended) state.output = Connection::Output::kEnded;
+  if (client.flow.was_reset) state.output = Connection::Output::kReset;
+  return state;
+}
 
 }  // namespace
 
@@ -34,8 +53,6 @@ Clients::Clients(net::Loop& loop, Intake& intake, const ClientLimits& limits, pr
       limits_(limits),
       stream_(stream),
       counters_(counters),
-      is_paced_(stream.record().spec.streams == protocol::StreamKind::kPaced),
-      turns_(Duration(stream.record().spec.fixed_epoch_ns)),
       listeners_(loop, std::bind_front(&Clients::admit, this)),
       proxied_(loop, limits.proxies, counters, [this](Fd socket, const std::string& address) {
         const PortMapping mapping = mapping_of(socket, stream_.record().spec);
@@ -70,9 +87,10 @@ std::vector<Blob> Clients::unsent_output() {
 
 void Clients::bequeath(std::vector<ClientState>& states, std::vector<int>& sockets) {
   for (auto& [id, client] : clients_) {
-    states.push_back({id, client.peer, client.input_ended, client.output_ended, client.guest_closed,
-                      client.ration.earned(), client.held, client.backlog.contents(), client.dial,
-                      client.flow});
+    states.push_back(to_estate(id, client.connection.state()));
+    states.back().peer = client.peer;
+    states.back().unsent_output = client.backlog.contents();
+    states.back().dial = client.dial;
     if (states.back().has_socket()) sockets.push_back(client.socket.get());
   }
   for (const auto& [socket, waiting] : proxied_.waiting()) {
@@ -86,23 +104,15 @@ void Clients::bequeath(std::vector<ClientState>& states, std::vector<int>& socke
 // The new watch reports whatever the socket is ready for.
 void Clients::inherit(const ClientState& state, Fd socket) {
   if (state.dial == Dial::kAwaitingHeader) return proxied_.add(std::move(socket), state.peer);
-  Client& client = add(state.id, state.peer);
+  Client& client = add(state.id, state.peer, from_estate(state));
   if (socket) attach(client, std::move(socket));
   client.dial = state.dial;
   client.socket_full = state.dial != Dial::kDone;
   if (is_outbound(state.id) && state.dial == Dial::kDone) await_release_of_open(client);
-  client.flow = state.flow;
-  client.input_ended = state.input_ended;
-  client.output_ended = state.output_ended;
-  client.guest_closed = state.guest_closed;
-  client.ration = pacing::Ration(state.window_bytes);
-  client.progressed = Clock::now();
   for (const Blob& chunk : state.unsent_output) client.backlog.push_shared(chunk);
   total_backlog_ += client.backlog.size();
   line_up_to_write(client);
-  if (state.held_input.empty()) return;
-  client.held = Blob::copy_of(state.held_input.view());
-  line_up_to_read(client);
+  if (client.connection.holds_input()) line_up_to_read(client);
 }
 
 // No workload takes more of the reserve than it leaves.
@@ -133,9 +143,9 @@ void Clients::tune(const Fd& socket) {
   net::probe_at_least_every(socket.get(), kLongestProbeInterval);
 }
 
-Clients::Client& Clients::add(ConnectionId id, std::string peer) {
-  Client& client = clients_[id];
-  client.id = id;
+Clients::Client& Clients::add(ConnectionId id, std::string peer, Connection::State state) {
+  Client& client =
+      clients_.try_emplace(id, Connection(group_, id, std::move(state), Clock::now())).first->second;
   client.peer = std::move(peer);
   return client;
 }
@@ -144,7 +154,7 @@ void Clients::attach(Client& client, Fd socket) {
   client.socket = std::move(socket);
   client.watch = intake_.watch(client.socket.get(), EPOLLIN | EPOLLPRI | EPOLLOUT | EPOLLRDHUP | EPOLLET,
                                [this, &client](uint32_t events) { on_ready(client, events); });
-  const Duration spread = limits_.silence / 2 * (client.id % 1024) / 1024;
+  const Duration spread = limits_.silence / 2 * (client.connection.id() % 1024) / 1024;
   client.silence_check = loop_.at(Clock::now() + spread, [this, &client] { check_silence(client); });
 }
 
@@ -165,54 +175,26 @@ void Clients::on_ready(Client& client, uint32_t events) {
   client.sent_urgent |= (events & EPOLLPRI) != 0;
   if (client.dial != Dial::kDone) return line_up_to_write(client);
   client.readable |= client.hung_up || (events & EPOLLIN) != 0;
-  if (client.readable && client.held.empty()) line_up_to_read(client);
+  if (client.readable && !client.connection.holds_input()) line_up_to_read(client);
   if (client.socket_full && (failed || (events & EPOLLOUT) != 0)) {
     client.socket_full = false;
     line_up_to_write(client);
   }
-  if (failed && client.input_ended) line_up_to_write(client);  // which may remove it
+  if (failed && client.connection.has_input_ended()) line_up_to_write(client);  // which may remove it
 }
 
 void Clients::deliver(const Event& event) {
   if (event.kind == EventKind::kConnect) return dial(event.connection, as_text(event.data));
   const auto found = clients_.find(event.connection);
-  if (found == clients_.end() || found->second.guest_closed) return;
+  if (found == clients_.end() || found->second.connection.has_guest_closed()) return;
   Client& client = found->second;
-  if (event.kind != EventKind::kData) return take_control(client, event);
-  client.ration.on_answered(answered_);
-  client.ration.on_output(event.data.size());
-  if (!client.output_ended) replies_.add(client.replies, event.data);
-  line_up_to_write(client);
-}
-
-void Clients::take_control(Client& client, const Event& event) {
-  client.guest_reset = event.kind == EventKind::kBroken;
-  client.guest_closed = event.kind == EventKind::kClose || client.guest_reset;
-  if (event.kind == EventKind::kCredit) {
-    client.flow.input_credit += number_in(event.data);
-  } else {
-    client.flow.guest_shut |= is_paced_ && event.kind == EventKind::kShutdown;
-    line_up_to_write(client);
+  client.connection.on_output(event);
+  if (event.kind != EventKind::kCredit) line_up_to_write(client);
+  if (event.kind == EventKind::kData) {
+    if (!client.connection.has_output_ended()) replies_.add(client.replies, event.data);
+  } else if (client.readable && !client.connection.holds_input()) {
+    line_up_to_read(client);
   }
-  if (client.readable && client.held.empty()) line_up_to_read(client);
-}
-
-size_t Clients::input_room(const Client& client) const {
-  const bool is_bounded = is_paced_ && !client.guest_closed;
-  return is_bounded ? std::min<uint64_t>(client.flow.input_credit, read_buffer_.size()) : read_buffer_.size();
-}
-
-void Clients::give_credit(Client& client, size_t taken) {
-  if (!is_paced_ || client.guest_closed) return;
-  client.flow.output_taken += taken;
-  if (client.flow.output_taken < kLeastOutputCredit) return;
-  const auto credit = static_cast<uint32_t>(std::exchange(client.flow.output_taken, 0));
-  stream_.push({EventKind::kCredit, client.id, data_of(credit)});
-}
-
-// A guest that keeps to its window never reaches it.
-uint64_t Clients::buffer_limit() const {
-  return std::max<uint64_t>(stream_.record().spec.client_buffer_bytes, is_paced_ ? kOutputWindowOfClient : 0);
 }
 
 void Clients::reset_all() {
@@ -220,13 +202,14 @@ void Clients::reset_all() {
   clients_.clear();
   for (Line* line : {&line_to_read_, &line_to_write_, &awaiting_answer_}) line->clear();
   unreleased_opens_.clear();
-  turns_.on_answered(UINT64_MAX);
+  group_.forget_turns();
   total_backlog_ = 0;
 }
 
 void Clients::line_up_to_read(Client& client) {
   client.unread_since = std::min(client.unread_since, loop_.woke_at());
-  if (!client.input_ended && !std::exchange(client.in_line_to_read, true)) line_to_read_.push_back(&client);
+  if (!client.connection.has_input_ended() && !std::exchange(client.in_line_to_read, true))
+    line_to_read_.push_back(&client);
 }
 
 void Clients::line_up_to_write(Client& client) {
@@ -270,11 +253,7 @@ std::optional<Time> Clients::unread_since() const {
 }
 
 void Clients::follow_answers(Time now) {
-  if (std::exchange(answered_, stream_.input_released()) == stream_.input_released()) return;
-  turns_.set_fixed_epoch(Duration(stream_.record().spec.fixed_epoch_ns));
-  turns_.on_answered(answered_);
-  if (std::exchange(others_progress_, stream_.others_progress()) != stream_.others_progress())
-    turns_.on_other_traffic(now);
+  if (!group_.follow_answers(now)) return;
   for (Client* client : awaiting_answer_) {
     client->awaits_answer = false;
     line_up_to_read(*client);
@@ -286,15 +265,13 @@ void Clients::follow_answers(Time now) {
 void Clients::read_from(Client& client, Time now) {
   client.in_line_to_read = false;
   const Time unread_since = std::exchange(client.unread_since, Time::max());
-  client.ration.on_answered(answered_);
   size_t passed = 0;
-  if (!client.held.empty()) {
-    passed = pass_input(client, client.held.view(), now);
-    const ByteView rest = client.held.view().subspan(passed);
-    client.held = rest.empty() ? Blob() : client.held.slice(rest);
+  if (client.connection.holds_input()) {
+    passed = client.connection.pass_held_input(client.backlog.size(), now);
   } else if (client.readable) {
-    const size_t room = input_room(client);
-    if (room == 0 && !client.output_ended && client.hung_up && net::is_over(client.socket.get()))
+    const size_t room = client.connection.input_room();
+    if (room == 0 && !client.connection.has_output_ended() && client.hung_up &&
+        net::is_over(client.socket.get()))
       fail_output(client, ECONNRESET);
     if (room == 0) return;  // the next credit puts it in line again
     const ssize_t count = ::recv(client.socket.get(), read_buffer_.data(), room, 0);
@@ -304,71 +281,51 @@ void Clients::read_from(Client& client, Time now) {
         spdlog::warn("{}: lost client {}: {}", counters_.workload, client.peer,
                      std::generic_category().message(errno));
       if (count < 0) fail_output(client, ECONNRESET);
-      end_input(client);
+      client.connection.end_input();
       return remove_if_ended(client);
     }
     // Linux would reset it at once. This first gives it time to read its replies.
-    if (is_paced_ && client.guest_closed) {
+    if (group_.is_paced() && client.connection.has_guest_closed()) {
       client.unheard_since = std::min(client.unheard_since, now);
       if (now - client.unheard_since >= kLinger)
         return disconnect(client, "which went on writing after the guest's close");
     }
     const ByteView input = ByteView(read_buffer_).first(count);
     counters_.input_bytes.add(input.size());
-    client.flow.input_credit -= std::min<uint64_t>(client.flow.input_credit, input.size());
     // A short read emptied the socket, so the next byte brings a new event.
-    client.holds_whole_read = input.size() < room;
-    client.readable = !client.holds_whole_read || client.hung_up || client.sent_urgent;
-    client.ration.on_burst(input.size(), now);
-    passed = pass_input(client, input, now);
-    if (passed < input.size()) client.held = Blob::copy_of(input.subspan(passed));
+    const bool is_whole = input.size() < room;
+    client.readable = !is_whole || client.hung_up || client.sent_urgent;
+    passed = client.connection.on_input(input, is_whole, client.backlog.size(), now);
   }
-  if (client.readable || !client.held.empty()) client.unread_since = unread_since;
+  if (client.readable || client.connection.holds_input()) client.unread_since = unread_since;
   // One that has had a turn goes round once more, and so waits behind those that have had none.
-  if (client.held.empty() ? client.readable : passed > 0) {
+  if (client.connection.holds_input() ? passed > 0 : client.readable) {
     line_up_to_read(client);
-  } else if (!client.held.empty() && !std::exchange(client.awaits_answer, true)) {
+  } else if (client.connection.holds_input() && !std::exchange(client.awaits_answer, true)) {
     awaiting_answer_.push_back(&client);
   }
-}
-
-// After the guest's close, input is read and thrown away: closing a socket with unread input would reset
-// it, and lose the replies still on their way.
-size_t Clients::pass_input(Client& client, ByteView input, Time now) {
-  if (client.guest_closed) return input.size();
-  const pacing::Turns::Claim claim{.connection = client.id,
-                                   .waiting_bytes = input.size(),
-                                   .is_whole = client.holds_whole_read,
-                                   .unread_bytes = client.unread_answers(),
-                                   .is_over_limit = client.unread_answers() > buffer_limit(),
-                                   .last_read = client.progressed};
-  const size_t granted = turns_.grant(claim, client.ration, stream_.input_end(), now);
-  if (granted == 0) return 0;
-  stream_.push({EventKind::kData, client.id, input.first(granted)});
-  client.ration.on_passed(granted, stream_.input_end());
-  client.holds_whole_read = false;
-  return granted;
 }
 
 void Clients::write_to(Client& client, Time now) {
   client.in_line_to_write = false;
   send_output(client, now);
-  if (client.guest_reset) {
+  if (client.connection.guest() == Connection::Guest::kReset) {
     net::reset_now(client.socket.get());
     return remove(client);
   }
   if (client.dial != Dial::kDone) return advance_dial(client);
-  if (!client.held.empty() && client.guest_closed) line_up_to_read(client);
+  if (client.connection.holds_input() && client.connection.has_guest_closed()) line_up_to_read(client);
   if (!client.backlog.empty()) return police_backlog(client, now);
-  if (client.guest_closed || client.flow.guest_shut) end_output(client);
-  if (client.guest_closed) linger(client, now);
+  if (client.connection.guest() != Connection::Guest::kOpen && !client.connection.has_output_ended())
+    end_output(client);
+  if (client.connection.has_guest_closed()) linger(client, now);
   remove_if_ended(client);
 }
 
 // Replies go from the link's buffer to the socket. Only what that does not take is copied.
 void Clients::send_output(Client& client, Time now) {
   const size_t backlog_before = client.backlog.size();
-  if (backlog_before == 0) client.progressed = now;
+  if (backlog_before == 0) client.connection.on_all_taken(now);
   if (client.unread_answers() >= pacing::Turns::kBehindBytes)
     client.unread_since = std::max(client.unread_since, now);
   client.socket_full |= client.silent_until > stream_.input_released();
@@ -384,38 +341,32 @@ void Clients::send_output(Client& client, Time now) {
   client.socket_full = sent->socket_full;
   if (!client.socket_full && !client.backlog.empty()) line_up_to_write(client);
   if (sent->bytes == 0) return;
-  client.progressed = now;
-  client.ration.on_taken(sent->bytes);
+  client.connection.on_taken(sent->bytes, now);
   counters_.output_bytes.add(sent->bytes);
-  give_credit(client, sent->bytes);
-  if (backlog_before > 0 && !client.held.empty()) line_up_to_read(client);
+  if (backlog_before > 0 && client.connection.holds_input()) line_up_to_read(client);
 }
 
 // The kernel announces room only once a third of its buffer is free, so a client that is behind gets looks.
 void Clients::police_backlog(Client& client, Time now) {
-  const uint64_t limit = buffer_limit();
-  if (client.backlog.size() <= limit && client.backlog.size() < pacing::Turns::kBehindBytes) return;
-  const auto is_stalled = [&] {
-    return client.backlog.size() > limit && now - client.progressed >= kStalledAfter;
-  };
-  if (is_stalled()) {
+  if (client.backlog.size() <= group_.buffer_limit() && client.backlog.size() < pacing::Turns::kBehindBytes)
+    return;
+  if (client.connection.is_stalled(client.backlog.size(), now)) {
     client.socket_full = false;
     send_output(client, now);
     if (client.backlog.empty()) line_up_to_write(client);
   }
-  if (is_stalled() || client.backlog.size() / kClientOverdraft > limit) return evict(client);
-  const Time next_look = now + kStalledAfter - (now - client.progressed) % kStalledAfter;
+  if (client.connection.is_too_slow(client.backlog.size(), now)) return evict(client);
+  const Time next_look =
+      now + Connection::kStalledAfter - (now - client.connection.progressed()) % Connection::kStalledAfter;
   client.timer = loop_.at(next_look, [this, &client] {
     client.socket_full = false;
     line_up_to_write(client);
-    if (!client.held.empty()) line_up_to_read(client);
+    if (client.connection.holds_input()) line_up_to_read(client);
   });
 }
 
 void Clients::police_total() {
-  const uint64_t limit =
-      std::max(stream_.record().spec.client_buffer_bytes, kMinTotalBacklog / kTotalOverdraft);
-  while (total_backlog_ / kTotalOverdraft > limit) {
+  while (group_.is_overdrawn(total_backlog_)) {
     evict(std::ranges::max_element(clients_, {}, [](const auto& entry) {
             return entry.second.backlog.size();
           })->second);
@@ -425,51 +376,44 @@ void Clients::police_total() {
 // Waits for the client to close its side too, but not for long once its machine has all the output.
 void Clients::linger(Client& client, Time now) {
   client.timer = loop_.at(now + kLinger, [this, &client] {
-    client.input_ended |= all_acknowledged(client.socket);
+    if (all_acknowledged(client.socket)) client.connection.end_input();
     line_up_to_write(client);
   });
 }
 
-void Clients::end_input(Client& client) {
-  if (std::exchange(client.input_ended, true) || client.guest_closed) return;
-  if (!is_paced_) return stream_.push({EventKind::kClose, client.id, {}});
-  if (!client.flow.was_reset) stream_.push({EventKind::kShutdown, client.id, {}});
-}
-
 void Clients::end_output(Client& client) {
-  if (std::exchange(client.output_ended, true)) return;
+  client.connection.end_output();
   total_backlog_ -= std::exchange(client.backlog, {}).size();
   ::shutdown(client.socket.get(), SHUT_WR);
-  if (!client.held.empty()) line_up_to_read(client);
+  if (client.connection.holds_input()) line_up_to_read(client);
 }
 
 // What a client sent before it left is still read. One that is still there must not see an orderly end.
 // Linux gives EPIPE for a reset that followed the client's end of file.
 void Clients::fail_output(Client& client, int error) {
-  client.flow.was_reset |= error != EPIPE;
-  if (is_paced_ && !client.output_ended && !client.guest_closed)
-    stream_.push({EventKind::kBroken, client.id, {}});
   if (!net::is_over(client.socket.get())) net::reset_now(client.socket.get());
-  end_output(client);
+  const bool had_ended = client.connection.has_output_ended();
+  client.connection.fail_output(error);
+  if (!had_ended) end_output(client);
 }
 
 // The kernel would give up on output in a closed socket, if the client did not read for some minutes.
 void Clients::remove_if_ended(Client& client) {
-  if (!client.input_ended) return;
+  if (!client.connection.has_input_ended()) return;
   if (!net::is_over(client.socket.get())) {
-    if (!client.output_ended || !all_acknowledged(client.socket)) return;
+    if (!client.connection.has_output_ended() || !all_acknowledged(client.socket)) return;
     net::reset_on_close(client.socket.get(), false);
   }
   remove(client);
 }
 
 void Clients::remove(Client& client) {
-  if (is_paced_ && !client.guest_closed) stream_.push({EventKind::kClose, client.id, {}});
+  client.connection.on_removed();
   total_backlog_ -= client.backlog.size();
   if (client.in_line_to_read) std::erase(line_to_read_, &client);
   if (client.in_line_to_write) std::erase(line_to_write_, &client);
   if (client.awaits_answer) std::erase(awaiting_answer_, &client);
-  clients_.erase(ConnectionId{client.id});
+  clients_.erase(client.connection.id());
 }
 
 void Clients::evict(Client& client) {
@@ -481,8 +425,7 @@ void Clients::evict(Client& client) {
 void Clients::disconnect(Client& client, std::string_view reason) {
   spdlog::warn("{}: disconnected a client at {}, {}", counters_.workload, client.peer, reason);
   net::reset_now(client.socket.get());
-  client.flow.was_reset = true;
-  end_input(client);
+  client.connection.disconnect();
   remove(client);
 }
 

@@ -7,9 +7,7 @@
 //
 // End of file tells a client that it has all that the guest sent. So a socket resets when it is last closed,
 // even by this process's death, until the client's machine has acknowledged everything.
-//
-// On a paced stream a socket is read only as far as the guest has given credit, and the guest gets credit for
-// what the socket has taken. The end of input is then a kShutdown, and the kClose waits for the socket's end.
+// protocol::Connection decides what the guest hears of each.
 #pragma once
 
 #include <deque>
@@ -23,7 +21,7 @@
 #include "gateway/proxied.h"
 #include "gateway/replies.h"
 #include "net/socket.h"
-#include "pacing/turns.h"
+#include "protocol/streams/connection.h"
 #include "protocol/streams/gateway_stream.h"
 
 namespace ccr::gateway {
@@ -66,7 +64,9 @@ class Clients {
 
  private:
   struct Client {
-    ConnectionId id = 0;
+    explicit Client(protocol::Connection begun) : connection(std::move(begun)) {}
+
+    protocol::Connection connection;
     Fd socket;
     Replies::Chain replies;  // they come after the backlog
 
@@ -74,38 +74,29 @@ class Clients {
     bool in_line_to_write = false;
     bool awaits_answer = false;  // to any input, which may let its own pass
     bool readable = false;
-    bool holds_whole_read = false;
     bool socket_full = false;
-    bool hung_up = false;       // its end of file, or an error, waits behind its data
-    bool sent_urgent = false;   // a read stops at such a byte
-    bool input_ended = false;   // that has been read
-    bool output_ended = false;  // shut down, or failed
-    bool guest_closed = false;
-    bool guest_reset = false;  // until its next turn to write
+    bool hung_up = false;      // its end of file, or an error, waits behind its data
+    bool sent_urgent = false;  // a read stops at such a byte
     Dial dial = Dial::kDone;   // until then `peer` is the destination, and output waits in the backlog
     bool awaits_resolver = false;
     uint64_t silent_until = 0;  // a dial's peer gets no byte before so much input is released
 
-    Flow flow;
-    Time progressed;  // when the socket last took output, or had none to take
     Time unread_since = Time::max();
     Time unheard_since = Time::max();  // its first input after the guest's close
-    Blob held;                         // input
-    pacing::Ration ration;
     Backlog backlog;
     net::Watch watch;
     net::Timer timer;
     net::Timer silence_check;
     std::string peer;
 
-    uint64_t unread_answers() const { return std::min<uint64_t>(ration.owed(), backlog.size()); }
+    uint64_t unread_answers() const { return connection.unread_answers(backlog.size()); }
   };
   using Line = std::vector<Client*>;
 
   bool may_take(int descriptor) const;
   void admit(Fd socket, const net::SocketAddress& peer, PortMapping mapping);
   void open(Fd socket, const std::string& address, PortMapping mapping);
-  Client& add(ConnectionId id, std::string peer);
+  Client& add(ConnectionId id, std::string peer, protocol::Connection::State state = {});
   void attach(Client& client, Fd socket);
   static void tune(const Fd& socket);
   void check_silence(Client& client);
@@ -123,20 +114,13 @@ class Clients {
   void follow_released_opens();
   void fail_dial(Client& client, const Error& error);
 
-  void take_control(Client& client, const Event& event);
-  size_t input_room(const Client& client) const;
-  void give_credit(Client& client, size_t taken);
-  uint64_t buffer_limit() const;
-
   void read_from(Client& client, Time now);
-  size_t pass_input(Client& client, ByteView input, Time now);
   void write_to(Client& client, Time now);
   void send_output(Client& client, Time now);
   void police_backlog(Client& client, Time now);
   void police_total();
   void linger(Client& client, Time now);
 
-  void end_input(Client& client);
   void end_output(Client& client);
   void fail_output(Client& client, int error);
   void remove_if_ended(Client& client);
@@ -149,7 +133,7 @@ class Clients {
   const ClientLimits limits_;
   protocol::GatewayStream& stream_;
   WorkloadCounters& counters_;
-  const bool is_paced_;
+  protocol::ConnectionGroup group_{stream_};
   std::unordered_map<ConnectionId, Client> clients_;
   Line line_to_read_;
   Line line_to_write_;
@@ -157,9 +141,6 @@ class Clients {
   Line being_served_;  // only the client whose turn it is may be removed meanwhile
   std::deque<ConnectionId> unreleased_opens_;
   Replies replies_;
-  pacing::Turns turns_;
-  uint64_t answered_ = 0;
-  uint64_t others_progress_ = 0;
   uint64_t total_backlog_ = 0;
   Bytes read_buffer_ = Bytes(kMaxEventData);
   Listeners listeners_;

@@ -3,18 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include "gateway/clients.h"
+#include "net/destinations.h"
 
 namespace ccr::gateway {
 namespace {
-
-// The guest is not trusted, so this is the check that counts.
-Result<net::Address> find_allowed(const protocol::Spec& spec, std::string destination) {
-  for (char& letter : destination)
-    letter = static_cast<char>(std::tolower(static_cast<unsigned char>(letter)));
-  Result<net::Address> address = net::Address::parse(destination);
-  if (address && std::ranges::count(spec.destinations, address->text()) > 0) return address;
-  return tl::unexpected(Error{"--connect does not list it", EACCES});
-}
 
 int pending_error(const Fd& socket) {
   int error = 0;
@@ -34,13 +26,13 @@ void Clients::dial(ConnectionId id, std::string_view destination) {
 }
 
 void Clients::advance_dial(Client& client) {
-  if (client.guest_closed && client.backlog.empty())
+  if (client.connection.has_guest_closed() && client.backlog.empty())
     return fail_dial(client, {"the guest gave up before it connected", ECANCELED});
   if (client.dial == Dial::kResolving) {
     if (std::exchange(client.awaits_resolver, true)) return;
-    const Result<net::Address> address = find_allowed(stream_.record().spec, client.peer);
+    const Result<net::Address> address = net::find_allowed(stream_.record().spec.destinations, client.peer);
     if (!address) return fail_dial(client, address.error());
-    return net::resolve_afresh(*address, [this, mailbox = loop_.mailbox(), id = client.id,
+    return net::resolve_afresh(*address, [this, mailbox = loop_.mailbox(), id = client.connection.id(),
                                           destination = client.peer](const auto& resolved) {
       mailbox.post([this, id, destination, resolved] { on_resolved(id, destination, resolved); });
     });
@@ -56,7 +48,7 @@ void Clients::advance_dial(Client& client) {
   client.peer = peer.numeric().text();
   client.socket_full = false;
   client.readable = true;
-  if (!client.guest_closed) stream_.push({EventKind::kOpen, client.id, as_bytes(client.peer)});
+  client.connection.on_dialled(client.peer);
   await_release_of_open(client);
   line_up_to_write(client);
   line_up_to_read(client);
@@ -65,14 +57,14 @@ void Clients::advance_dial(Client& client) {
 // Until then this gateway may be retired, or have been, and the guest hear that the dial never connected.
 void Clients::await_release_of_open(Client& client) {
   client.silent_until = stream_.input_end();
-  unreleased_opens_.push_back(client.id);
+  unreleased_opens_.push_back(client.connection.id());
 }
 
 void Clients::follow_released_opens() {
   for (; !unreleased_opens_.empty(); unreleased_opens_.pop_front()) {
     const auto found = clients_.find(unreleased_opens_.front());
     if (found == clients_.end()) continue;
-    if (found->second.silent_until > answered_) return;
+    if (found->second.silent_until > stream_.input_released()) return;
     found->second.socket_full = false;
     line_up_to_write(found->second);
   }
@@ -97,8 +89,7 @@ void Clients::on_resolved(ConnectionId id, const std::string& destination,
 void Clients::fail_dial(Client& client, const Error& error) {
   if (std::exchange(last_failed_dial_, client.peer) != client.peer)
     spdlog::warn("{}: cannot dial {:?}: {}", counters_.workload, client.peer, error.message);
-  if (!std::exchange(client.guest_closed, true))
-    stream_.push({EventKind::kClose, client.id, data_of(static_cast<uint32_t>(error.code))});
+  client.connection.fail_dial(error.code);
   remove(client);
 }
 

@@ -8,7 +8,6 @@
 namespace ccr::protocol {
 namespace {
 
-constexpr uint64_t kInputWindow = 4 * kMiB;
 constexpr size_t kMaxBatch = 128 * kKiB;
 constexpr uint64_t kConfirmEvery = 256 * kKiB;
 constexpr Duration kImpatientAfter = 100ms;  // with input unanswered
@@ -73,8 +72,6 @@ GatewayStream::Saved GatewayStream::save() {
     saved.input.push_back(input_.piece_at(offset));
   return saved;
 }
-
-bool GatewayStream::has_room() const { return unreleased_bytes() < kInputWindow; }
 
 ConnectionId GatewayStream::open(const Arrival& arrival) {
   const ConnectionId connection = next_connection_++;

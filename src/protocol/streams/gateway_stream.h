@@ -12,6 +12,7 @@
 
 #include "protocol/liveness/reach_check.h"
 #include "protocol/messages.h"
+#include "protocol/streams/input_stream.h"
 #include "protocol/streams/streams.h"
 #include "protocol/streams/trickle.h"
 
@@ -38,7 +39,7 @@ class GatewayEnvironment {
   virtual std::string gateway_name() const { return {}; }  // for people to read
 };
 
-class GatewayStream {
+class GatewayStream final : public InputStream {
  public:
   // What another process needs to go on with the stream. To the primary that is just a new link.
   struct Saved {
@@ -60,12 +61,8 @@ class GatewayStream {
   GatewayStream(GatewayEnvironment& environment, Network& network, const Saved& saved, Time now);
   Saved save();
 
-  // Stop reading from clients, and accepting them, while this is false. Pushing is always allowed.
-  bool has_room() const;
   ConnectionId open(const Arrival& arrival = {});
-  // kData of at most kMaxEventData bytes; kClose, once for each connection that the guest has not closed
-  // first; kOpen for a dial; or flow control, if the stream is paced.
-  void push(const Event& event);
+  void push(const Event& event) override;
   void set_draining(bool draining) { is_draining_ = draining; }
 
   void on_message(PeerId from, const Message& message, Time now);
@@ -73,17 +70,16 @@ class GatewayStream {
   void on_listed(const Record& listed, Time now);  // what etcd holds now, even if that is older
   Time tick(Time now);
 
-  const Record& record() const { return record_; }  // only a spec until a copy has sent one
+  const Record& record() const override { return record_; }
   bool connected() const { return connected_; }
   // A path that loses only large packets carries each new link's Hello and Welcome, and then nothing more.
   bool reaches_primary() const {
     return connected_ && input_.begin() >= proof_.input_released && heard_ >= proof_.heard;
   }
   bool misses_standby() const { return standby_check_.unreachable() != 0; }
-  uint64_t unreleased_bytes() const { return input_.size() + batch_.size(); }
-  uint64_t input_released() const { return input_.begin(); }  // its output has been delivered too
-  uint64_t input_end() const { return input_.end() + batch_.size(); }
-  uint64_t others_progress() const { return others_progress_; }  // changes while other gateways are served
+  uint64_t input_released() const override { return input_.begin(); }
+  uint64_t input_end() const override { return input_.end() + batch_.size(); }
+  uint64_t others_progress() const override { return others_progress_; }
 
  private:
   enum class RestState : uint8_t { kAwake, kOffered, kAsleep };
