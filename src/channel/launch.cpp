@@ -64,7 +64,10 @@ rlimit stack_limit() {
 // fails. At first it shares the host's descriptors too, so the listener is the host's. Linux gives none to a
 // process that has a supervisor already, as in some containers.
 [[gnu::no_sanitize("address", "thread")]] void confine_and_exec(Plan& plan) {
-  if (::syscall(SYS_prctl, PR_SET_NO_NEW_PRIVS, 1L, 0L, 0L, 0L) != 0) return;
+  // A host that serves addresses has capabilities, which an exec would pass on.
+  if (::syscall(SYS_prctl, PR_CAP_AMBIENT, PR_CAP_AMBIENT_CLEAR_ALL, 0L, 0L, 0L) != 0 ||
+      ::syscall(SYS_prctl, PR_SET_NO_NEW_PRIVS, 1L, 0L, 0L, 0L) != 0)
+    return;
   plan.listener = static_cast<int>(
       ::syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER,
                 SECCOMP_FILTER_FLAG_SPEC_ALLOW | SECCOMP_FILTER_FLAG_NEW_LISTENER, &plan.supervised));

@@ -166,10 +166,9 @@ class ApplyCommand : public Command {
   Result<> check_ports(const FleetPlan& plan, const std::vector<protocol::Spec>& running) const {
     for (const Blueprint& blueprint : plan.missing) {
       for (const protocol::Spec& owner : running) {
-        const std::optional<uint16_t> port = blueprint.spec.port_shared_with(owner);
-        if (!port || (prune_ && std::ranges::count(plan.unlisted, owner) > 0)) continue;
-        return fail("{} wants port {}, which belongs to the workload {}", blueprint.spec.name, *port,
-                    owner.name);
+        const std::optional<std::string> claim = blueprint.spec.claim_shared_with(owner);
+        if (!claim || (prune_ && std::ranges::count(plan.unlisted, owner) > 0)) continue;
+        return fail("{} wants {}, which belongs to the workload {}", blueprint.spec.name, *claim, owner.name);
       }
     }
     return {};

@@ -71,7 +71,8 @@ void plan_change(const protocol::Spec& running, const std::string& files_hash, c
   if ((wanted.waived_features & (is_upgraded ? UINT64_MAX : running.cpu_features)) != 0)
     changed.emplace("without-cpu");
   if (changed.empty()) ++plan.unchanged;
-  if (changed.contains("port") || (is_outdated && upgrades == Upgrades::kNone)) {
+  if (changed.contains("port") || changed.contains("address") ||
+      (is_outdated && upgrades == Upgrades::kNone)) {
     return plan.conflicts.push_back(
         fmt::format("{} differs from the file in: {}", running.name, fmt::join(changed, ", ")));
   }
@@ -102,15 +103,15 @@ Result<std::vector<Blueprint>> read_fleet(const Path& file) {
 
   BlueprintMaker maker;
   std::vector<Blueprint> fleet;
-  std::map<uint16_t, std::string> ports;
+  std::map<std::string, std::string> claims;
   for (const auto& [key, value] : *document["workloads"].as_table()) {
     const std::string name(key.str());
     if (!value.is_table())
       return fail("{}: '{}' belongs under a [workloads.NAME] heading", position_of(value), name);
     fleet.push_back(CCR_TRY(read_workload(name, *value.as_table(), defaults, maker)));
-    for (const uint16_t port : fleet.back().spec.ports()) {
-      if (const auto [owner, is_new] = ports.emplace(port, name); !is_new)
-        return fail("{}: {} and {} both have port {}", position_of(value), owner->second, name, port);
+    for (const std::string& claim : fleet.back().spec.claims()) {
+      if (const auto [owner, is_new] = claims.emplace(claim, name); !is_new)
+        return fail("{}: {} and {} both have {}", position_of(value), owner->second, name, claim);
     }
   }
   return fleet;

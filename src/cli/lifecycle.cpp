@@ -51,11 +51,7 @@ Result<> free_name_and_ports(const Cluster& cluster, const Spec& spec) {
   const std::optional<protocol::Lookup> namesake = CCR_TRY(cluster.directory->find(spec.name));
   if (namesake && !CCR_TRY(remove_if_cut_short(cluster, namesake->record)))
     return fail("a workload named {} exists already", spec.name);
-  for (const uint16_t port : spec.ports()) {
-    const std::string owner = CCR_TRY(cluster.directory->port_owner(port));
-    if (!owner.empty()) return fail("port {} belongs to the workload {}", port, owner);
-  }
-  return {};
+  return cluster.directory->check_unclaimed(spec);
 }
 
 // Beside one of those, a host of 0.5.0 would make a record without notaries.
@@ -109,6 +105,7 @@ bool serves(const GatewayInfo& gateway, const Spec& spec) {
 }
 
 Result<> await_gateways(const Cluster& cluster, const Spec& spec, bool serving) {
+  if (spec.has_address()) return {};
   for (const Time limit = Clock::now() + kGatewayLimit;; CCR_TRY(cluster.pause(kPollInterval))) {
     std::vector<GatewayInfo> lagging = CCR_TRY(cluster.directory->gateways());
     std::erase_if(lagging,
@@ -322,7 +319,7 @@ Result<> check_unclaimed(const Cluster& cluster, std::span<const Blueprint> blue
   for (const auto& [lost, is_deleted] : CCR_TRY(find_lost_records(cluster))) {
     if (is_deleted) continue;
     for (const Blueprint& blueprint : blueprints) {
-      if (blueprint.spec.name != lost.spec.name && !blueprint.spec.port_shared_with(lost.spec)) continue;
+      if (blueprint.spec.name != lost.spec.name && !blueprint.spec.claim_shared_with(lost.spec)) continue;
       return fail(
           "hosts still hold a workload {0} on port {1}, whose record etcd has lost: `ccr recover {0}` brings "
           "it back, and `ccr delete {2}` destroys it",

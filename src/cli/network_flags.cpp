@@ -1,6 +1,7 @@
 #include "cli/network_flags.h"
 
 #include "net/address.h"
+#include "protocol/tcp/ip.h"
 
 namespace ccr::cli {
 namespace {
@@ -38,6 +39,12 @@ void declare_port_flag(CLI::App& app, protocol::Spec& spec) {
   required(add_repeated(app, "--port", "P[:INNER]",
                         "Where clients reach it, on every gateway, and the program's own port; repeatable",
                         std::bind_front(add_port, std::ref(spec))));
+  add_parsed(app, "--address", "IP/BITS", "Its primary serves clients there, in place of gateways",
+             [&spec](const std::string& text) {
+               return protocol::tcp::Subnet::parse(text).map(
+                   [&](const auto& address) { spec.address = address.text(); });
+             })
+      ->group("");
 }
 
 void declare_connect_flag(CLI::App& app, std::vector<std::string>& destinations) {
@@ -47,7 +54,8 @@ void declare_connect_flag(CLI::App& app, std::vector<std::string>& destinations)
 
 std::string describe_ports(const protocol::Spec& spec) {
   const std::vector<uint16_t> ports = spec.ports();
-  return fmt::format("port{} {}", ports.size() > 1 ? "s" : "", fmt::join(ports, ", "));
+  return fmt::format("port{} {}{}", ports.size() > 1 ? "s" : "", fmt::join(ports, ", "),
+                     spec.has_address() ? " of " + spec.ip() : "");
 }
 
 }  // namespace ccr::cli

@@ -64,7 +64,7 @@ Result<> create_from(const Cluster& cluster, const control::Extension& request, 
 
 Result<> rescue(const Cluster& cluster, Case found, const Rescue& wish) {
   const std::string& name = wish.given.name;
-  if (name == found.spec.name || wish.given.port_shared_with(found.spec))
+  if (name == found.spec.name || wish.given.claim_shared_with(found.spec))
     return fail("it may still serve, so --as needs another name and other ports");
   const Repairs repairs = CCR_TRY(rehearse_repairs(cluster, found, true));
   if (repairs.failure) return tl::unexpected(*repairs.failure);

@@ -7,7 +7,7 @@ Result<Standing> judge_rivals(const Case& found, const std::vector<Case>& all, b
   std::vector<const Case*> rivals;
   std::vector<std::string> names{found.describe()};
   for (const Case& other : all) {
-    const bool shares_port = other.spec.port_shared_with(found.spec).has_value();
+    const bool shares_port = other.spec.claim_shared_with(found.spec).has_value();
     if (&other == &found || (other.spec.name != found.spec.name && !shares_port)) continue;
     rivals.push_back(&other);
     names.push_back(other.describe());

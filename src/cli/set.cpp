@@ -110,7 +110,8 @@ class SetCommand : public ClusterCommand {
     declare_without_cpu(*app, change_.waived_features);
     for (CLI::Option* flag : app->get_options()) {
       if (flag == app->get_help_ptr()) continue;
-      flag->group(flag->get_single_name() == "port" ? "" : "Options");  // none is required, and "" hides it
+      const bool is_fixed = flag->get_single_name() == "port" || flag->get_single_name() == "address";
+      flag->group(is_fixed ? "" : "Options");  // none is required, and "" hides it
       flag->each([this, flag](const std::string&) { change_.settings.insert(flag->get_single_name()); });
     }
     required(add_name(*app, "WORKLOAD", change_.values.name, "Its name"));
@@ -129,6 +130,8 @@ class SetCommand : public ClusterCommand {
   Result<> check_usage(const Common& /*common*/) const override {
     if (change_.settings.contains("port"))
       return fail("a workload keeps its ports: for others, back it up and `ccr create --from` that");
+    if (change_.settings.contains("address"))
+      return fail("a workload keeps its address: for another, back it up and `ccr create --from` that");
     if (change_.settings.empty() && unset_.empty()) return fail("say what to change; see ccr set --help");
     for (const std::string& name : unset_) {
       if (change_.settings.contains(name)) return fail("--{} is both given and unset", name);

@@ -32,6 +32,7 @@ void for_each_setting(auto visit) {
 std::set<std::string> differences(const Spec& running, const Spec& wanted) {
   std::set<std::string> names;
   if (running.port != wanted.port || running.port_map != wanted.port_map) names.emplace("port");
+  if (running.address != wanted.address) names.emplace("address");
   if (running.program_hash != wanted.program_hash) names.emplace("program");
   if (running.argv != wanted.argv) names.emplace("args");
   for_each_setting([&](const char* name, auto field, auto /*show*/) {

@@ -8,6 +8,7 @@
 #include "cli/settings.h"
 #include "cli/terminal.h"
 #include "cli/versions.h"
+#include "net/address.h"
 
 namespace ccr::cli {
 namespace {
@@ -81,7 +82,9 @@ Row workload_row(const WorkloadStatus& status) {
   const PrimaryReport& report = status.report;
   Row row{status.record.spec.name,
           std::string(state_name(status)),
-          std::to_string(status.record.spec.port),
+          (status.record.spec.has_address()
+               ? net::Address{status.record.spec.ip(), status.record.spec.port}.text()
+               : std::to_string(status.record.spec.port)),
           or_dash(status.record.primary.host),
           or_dash(report.standby),
           or_dash(fmt::to_string(fmt::join(witnesses_of(status), ",")))};
@@ -209,7 +212,7 @@ std::string version_text(const ClusterVersion& cluster) {
 
 std::vector<std::string> find_gateway_faults(const WorkloadStatus& status,
                                              const std::vector<directory::GatewayInfo>& gateways) {
-  if (status.is(State::kDown)) return {};
+  if (status.is(State::kDown) || status.record.spec.has_address()) return {};
   const protocol::Spec& spec = status.record.spec;
   std::vector<std::string> faults;
   size_t running = 0;
@@ -237,6 +240,7 @@ Json workloads_json(const std::vector<WorkloadStatus>& workloads) {
     Json entry = report;
     entry.update({{"name", record.spec.name},
                   {"state", state_name(status)},
+                  {"address", name_or_null(record.spec.address)},
                   {"port", record.spec.port},
                   {"ports", record.spec.ports()},
                   {"connect", record.spec.destinations},

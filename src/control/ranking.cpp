@@ -69,6 +69,9 @@ std::string obstacle(const HostInfo& host, const Need& need) {
   }
   if (host.record_format < directory::kNotarisedFormat)
     return "it runs ccr 0.4, which cannot read the record";
+  if (host.record_format < directory::format_of(need.spec)) return "it runs ccr 0.5, which knows no address";
+  if (need.role != Role::kWitness && !host.is_on_subnet_of(need.spec))
+    return "it has no --client-device in the subnet of " + need.spec.address;
   if (host.draining && !need.any_disk_with) return "draining";
   const bool is_urgent = need.source || need.exposed || need.any_disk_with;
   if (!is_urgent && host.primaries + host.standbys + host.witnesses >= kMaxCopiesPerHost)

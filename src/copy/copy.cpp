@@ -30,6 +30,10 @@ bool has_working_disk(protocol::Primary& primary, Time now) {
   });
 }
 
+bool may_restart(const protocol::Primary& stopped, bool is_intact) {
+  return is_intact && stopped.parting() && stopped.log().last().ends_epoch != 0;
+}
+
 // A standby learns of this process's death when its port closes. Linux closes a dying process's descriptors
 // from the highest down, so freeing an image, at 20 to 220 ms a GiB, would come first. But a file that is
 // only mapped is closed after them all. Without this mapping a failover is only slower.
@@ -78,6 +82,7 @@ void Copy::use_memory(std::shared_ptr<image::Image> image) {
   auto storage = std::make_unique<MemoryStorage>(services_, spec_, std::move(image));
   memory_ = storage.get();
   storage_ = std::move(storage);
+  if (spec_.has_address()) address_.emplace(services_, loop_, spec_);
 }
 
 Result<> Copy::start_guest(std::shared_ptr<image::Image> image, const std::string& files_hash) {
@@ -203,12 +208,14 @@ Time Copy::step(Time now) {
         std::exchange(backlogged_, storage_->backlogged() || replica->lag(now) > protocol::kMaxApplyLag);
     if (was_backlogged && !backlogged_) replica->on_more_credit();
   }
+  if (address_) address_->read(*node_, now);
   const bool had_messages = std::exchange(has_messages_, false);
   if (had_messages && driver() != nullptr && driver_->has_chunk()) {
     // Encoding takes a while, and neither released replies nor the guest's input wait for it.
     node_->tick(now);
     driver_->flush_input();
     loop_.flush();
+    if (address_) address_->write(*node_, now);
   }
   if (GuestDriver* running = driver()) {
     running->take_chunks(*primary(), now);
@@ -221,6 +228,7 @@ Time Copy::step(Time now) {
   tend_succession(now);
   if (protocol::Primary* leading = primary()) due = std::min(due, step_guest(*leading, now));
   loop_.flush();
+  if (address_) due = std::min(due, address_->write(*node_, now));
   if (protocol::Replica* replica = node_->replica(); replica != nullptr && replica->apply_released(now))
     due = now;
   if (const protocol::Primary* leading = primary()) watch_waits(*leading, now);
@@ -247,7 +255,7 @@ Time Copy::step_guest(protocol::Primary& primary, Time now) {
     Result<std::unique_ptr<channel::GuestProcess>> guest = memory_->resume_guest();
     if (!guest) {  // the image may be the last one
       if (!primary.stopping()) primary.stop("its guest could not be resumed: " + guest.error().message);
-      node_->on_guest_stopped(memory_->stored().has_value(), now);
+      end_term(primary, memory_->stored().has_value(), now);
       return now;
     }
     if (!*guest) return now + kProgramPollInterval;
@@ -264,7 +272,7 @@ Time Copy::step_guest(protocol::Primary& primary, Time now) {
     if (resync_) pause_resync(primary, *intact);
     lent_window_.reset();
     driver_.reset();
-    node_->on_guest_stopped(*intact, now);
+    end_term(primary, *intact, now);
     return now;
   }
   if (next_resync_) begin_resync();
@@ -273,6 +281,11 @@ Time Copy::step_guest(protocol::Primary& primary, Time now) {
   if (now >= tenure_.next_count) count_sent(now);
   driver_->use_settings(node_->record().spec);
   return driver_->settle(primary, now);
+}
+
+void Copy::end_term(protocol::Primary& primary, bool is_intact, Time now) {
+  if (address_) address_->end_term(may_restart(primary, is_intact));
+  node_->on_guest_stopped(is_intact, now);
 }
 
 std::optional<std::vector<ConnectionId>> Copy::open_connections() {
@@ -317,9 +330,8 @@ void Copy::begin_resync() {
 
 // It goes on if the guest restarts here, and the node cancels it otherwise.
 void Copy::pause_resync(protocol::Primary& primary, bool is_intact) {
-  const bool may_restart = is_intact && primary.parting() && primary.log().last().ends_epoch != 0;
-  const Result<> paused =
-      may_restart ? resync_->window().detach(primary) : fail("the guest will not restart here");
+  const Result<> paused = may_restart(primary, is_intact) ? resync_->window().detach(primary)
+                                                          : fail("the guest will not restart here");
   if (paused) return;
   const protocol::CopyId target = resync_->target().id;
   resync_.reset();

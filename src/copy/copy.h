@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/mapping.h"
+#include "copy/address_server.h"
 #include "copy/appeal.h"
 #include "copy/disk_storage.h"
 #include "copy/guest_load.h"
@@ -84,6 +85,7 @@ class Copy final : private protocol::Environment {
   net::Polling polling_wish() const;
   Time step(Time now);
   Time step_guest(protocol::Primary& primary, Time now);
+  void end_term(protocol::Primary& primary, bool is_intact, Time now);
   Time await_room(Time now);
   bool is_disk_full(Time now);
   void look_at_disks(Time now);
@@ -181,6 +183,7 @@ class Copy final : private protocol::Environment {
   image::Lineage old_lineage_;  // of the image that it started with
   uint64_t placements_ = 0;     // only the last one is answered
   std::unique_ptr<protocol::Node> node_;
+  std::optional<AddressServer> address_;  // if it is in memory, and its workload has one
   pacing::Traffic entries_{pacing::kLongestTickToPoll};
   bool has_messages_ = false;  // since the last step
   bool leaving_ = false;

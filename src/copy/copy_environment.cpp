@@ -29,6 +29,7 @@ protocol::Readiness Copy::readiness() {
   using enum protocol::Readiness;
   const bool lacks_guest = !storage_->ready_to_run();
   if (lacks_guest && member_.role == protocol::Role::kStandby) return kNoGuest;
+  if (address_ && !address_->problem().empty()) return kNoAddress;
   const Time now = Clock::now();
   if (disk_ != nullptr && disk_->stall(now)) return kStalling;
   if (services_.stops.keeps_stopping(now)) return kHasStalled;

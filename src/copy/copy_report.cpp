@@ -55,6 +55,10 @@ control::PrimaryReport Copy::report_primary(protocol::Primary& primary, Time now
       .waits = tenure_.waits.report(now),
       .guest_busy_share = tenure_.load.busy_share(),
       .longest_callback_us = whole_us(tenure_.load.longest_callback(now))};
+  if (address_ && !address_->problem().empty() && report.state > control::State::kHolding) {
+    report.state = control::State::kHolding;
+    report.reason = "its primary cannot serve its address: " + address_->problem();
+  }
   if (node_->record().is_suspended()) {
     report.ended = !node_->record().handed_over.empty();
     report.state = control::State::kDown;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "copy/agreed_clock.h"
+#include "copy/client_device.h"
 #include "copy/event_ration.h"
 #include "copy/guest_logs.h"
 #include "copy/host_stops.h"
@@ -66,6 +67,7 @@ struct Services {
                                     workers.start([this, work] { work(workers.stop_token()); },
                                                   Workers::Thread::kReused);
                                   }};
+  ClientDevice client_device{};
   HostStops stops{};
   RepairTurns repair_turns{};
   protocol::LateArrivals late_arrivals{};

@@ -30,11 +30,13 @@ std::vector<Json> is_version_below(const Spec& spec, uint64_t limit) {
 }
 std::vector<Json> is_rank_below(const Spec& spec, protocol::GenerationId generation, uint64_t version) {
   const std::string key = keys::kWorkloads + spec.name;
-  return {txn::value_above(key, value_prefix(order_of(spec.id, 0, 0), kNotarisedFormat)),
-          txn::value_below(key, value_prefix(order_of(spec.id, generation, version), kNotarisedFormat))};
+  return {txn::value_above(key, value_prefix(order_of(spec.id, 0, 0), format_of(spec))),
+          txn::value_below(key, value_prefix(order_of(spec.id, generation, version), format_of(spec)))};
 }
 
-uint64_t format_of(const Record& record) { return record.has_notaries() ? kNotarisedFormat : kFormat; }
+uint64_t format_of(const Record& record) {
+  return record.has_notaries() ? directory::format_of(record.spec) : kFormat;
+}
 std::string order_of(const Record& record) {
   return record.has_notaries() ? order_of(record.spec.id, generation_of(record), record.version)
                                : order_of(record.spec.id, record.version);
@@ -69,12 +71,10 @@ Json erase_record(const Spec& spec) {
                       erase,
                       {txn::nested({is_version_below(spec, UINT64_MAX), erase})}});
 }
-Json erase_ports(const Spec& spec) {
+Json erase_claims(const Spec& spec) {
   std::vector<Json> erasures;
-  for (const uint16_t number : spec.ports()) {
-    const std::string port = keys::port(number);
-    erasures.push_back(txn::nested({{txn::value_is(port, owner_value(spec))}, {txn::erase(port)}}));
-  }
+  for (const std::string& claim : keys::claims(spec))
+    erasures.push_back(txn::nested({{txn::value_is(claim, owner_value(spec))}, {txn::erase(claim)}}));
   return txn::nested({.then = std::move(erasures)});
 }
 
@@ -136,10 +136,10 @@ Result<TxnResult> read_records(Etcd& etcd, Json records) {
 
 tl::unexpected<Error> taken(std::string message) { return tl::unexpected(Error{std::move(message), EEXIST}); }
 
-Result<> check_port(const Spec& spec, uint16_t number, const Range& port) {
-  if (port.first() == nullptr || port.first()->value == owner_value(spec)) return {};
-  const std::string owner = CCR_TRY(decode_value<std::string>(*port.first()));
-  return taken(fmt::format("port {} belongs to the workload {}", number, owner));
+Result<> check_claim(const Spec& spec, size_t index, const Range& claim) {
+  if (claim.first() == nullptr || claim.first()->value == owner_value(spec)) return {};
+  const std::string owner = CCR_TRY(decode_value<std::string>(*claim.first()));
+  return taken(fmt::format("{} belongs to the workload {}", spec.claims()[index], owner));
 }
 
 }  // namespace
@@ -150,7 +150,7 @@ Result<Record> decode_record(const KeyValue& entry) {
   Record record = CCR_TRY(decode_value<Record>(entry));
   if (record.spec.id == 0 || entry.key != keys::kWorkloads + record.spec.name)
     return fail("cannot read {} in etcd: it is not that workload's record", entry.key);
-  if (record.has_notaries() && !entry.value.starts_with(value_prefix(order_of(record), kNotarisedFormat)))
+  if (record.has_notaries() && !entry.value.starts_with(value_prefix(order_of(record), format_of(record))))
     return fail("cannot read {} in etcd: its format and order do not match the record", entry.key);
   return record;
 }
@@ -189,7 +189,7 @@ Result<Lookup> Directory::replace(const UnreadableRecord& damaged, const Record&
   if (damaged.is_newer) return fail("{}", damaged.problem);
   // The port's key tells this workload from a namesake that was deleted.
   const Txn write = record_write(record, {txn::revision_is(keys::kWorkloads + spec.name, damaged.revision),
-                                          txn::value_is(keys::port(spec.port), owner_value(spec))});
+                                          txn::value_is(keys::claims(spec).front(), owner_value(spec))});
   return decode_lookup(CCR_TRY(etcd_->commit(write)), spec.id);
 }
 
@@ -199,13 +199,13 @@ Result<Lookup> Directory::put_back_lost(const Record& record) { return insert(re
 Result<Lookup> Directory::insert(const Record& record, const std::string& unless_draining) {
   const Spec& spec = record.spec;
   Txn write = record_write(record, {});
-  const std::vector<uint16_t> ports = spec.ports();
+  const std::vector<std::string> claims = keys::claims(spec);
   const std::string draining = keys::kDraining + unless_draining;
   write.otherwise.push_back(txn::get(draining));
-  for (const uint16_t port : ports) {
-    write.when.push_back(txn::revision_is(keys::port(port), 0));
-    write.then.push_back(txn::put(keys::port(port), owner_value(spec)));
-    write.otherwise.push_back(txn::get(keys::port(port)));
+  for (const std::string& claim : claims) {
+    write.when.push_back(txn::revision_is(claim, 0));
+    write.then.push_back(txn::put(claim, owner_value(spec)));
+    write.otherwise.push_back(txn::get(claim));
   }
   for (const std::string& key : {keys::kWorkloads + spec.name, keys::tombstone(spec.id), draining})
     write.when.push_back(txn::revision_is(key, 0));
@@ -218,22 +218,22 @@ Result<Lookup> Directory::insert(const Record& record, const std::string& unless
     if (lookup.state == Lookup::State::kDeleted) return taken(spec.name + " has been deleted");
     if (result.ranges[0].first() != nullptr)
       return taken("a workload named " + spec.name + " exists already");
-    const std::span<const Range> owners = std::span(result.ranges).last(ports.size());
-    for (size_t index = 0; index < ports.size(); ++index) {
-      CCR_TRY(check_port(spec, ports[index], owners[index]));
+    const std::span<const Range> owners = std::span(result.ranges).last(claims.size());
+    for (size_t index = 0; index < claims.size(); ++index) {
+      CCR_TRY(check_claim(spec, index, owners[index]));
       // Perhaps only the record was lost, and the port is still this workload's.
-      write.when[index] = txn::revision_is(keys::port(ports[index]), owners[index].revision());
+      write.when[index] = txn::revision_is(claims[index], owners[index].revision());
     }
-    if (result.ranges.rbegin()[std::ssize(ports)].first() != nullptr)
+    if (result.ranges.rbegin()[std::ssize(claims)].first() != nullptr)
       return tl::unexpected(Error{record.primary.host + " is being drained", EAGAIN});
   }
-  return fail("port {} keeps changing hands", spec.port);
+  return fail("{} keeps changing hands", spec.claims().front());
 }
 
 Result<bool> Directory::remove(const Spec& spec, std::optional<int64_t> revision) {
   Txn write{.then = {txn::put(keys::tombstone(spec.id), encode_value(spec.name)),
                      txn::erase_prefix(keys::floors(spec.id)), txn::erase(keys::files(spec.id)),
-                     erase_record(spec), erase_ports(spec), mark_changed()}};
+                     erase_record(spec), erase_claims(spec), mark_changed()}};
   if (secret_) {
     const net::Signature signature = secret_->sign(as_bytes(keys::tombstone(spec.id)));
     write.then.push_back(txn::put(keys::signature(spec.id), encode_value(signature)));
@@ -244,7 +244,7 @@ Result<bool> Directory::remove(const Spec& spec, std::optional<int64_t> revision
 
 Result<> Directory::set_aside(const Spec& spec) {
   CCR_TRY(etcd_->commit({.then = {txn::put(keys::set_aside(spec.id), encode_value(spec.name)),
-                                  erase_record(spec), erase_ports(spec), mark_changed()}}));
+                                  erase_record(spec), erase_claims(spec), mark_changed()}}));
   return {};
 }
 
@@ -275,10 +275,13 @@ Result<bool> Directory::is_deleted_with_secret(WorkloadId id) {
   return signature && secret_->accepts(as_bytes(keys::tombstone(id)), *signature);
 }
 
-Result<std::string> Directory::port_owner(uint16_t port) {
-  const TxnResult result = CCR_TRY(etcd_->read({txn::get(keys::port(port))}));
-  if (result.ranges[0].first() == nullptr) return "";
-  return decode_value<std::string>(*result.ranges[0].first());
+Result<> Directory::check_unclaimed(const Spec& spec) {
+  std::vector<Json> reads;
+  for (const std::string& key : keys::claims(spec)) reads.push_back(txn::get(key));
+  const TxnResult result = CCR_TRY(etcd_->read(std::move(reads)));
+  for (size_t index = 0; index < result.ranges.size(); ++index)
+    CCR_TRY(check_claim(spec, index, result.ranges[index]));
+  return {};
 }
 
 Result<Listing> Directory::list_each() {

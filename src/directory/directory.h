@@ -95,7 +95,7 @@ class Directory {
   Result<Listing> list_each();
   Result<bool> is_deleted(protocol::WorkloadId id);
   Result<bool> is_deleted_with_secret(protocol::WorkloadId id);  // any writer to etcd can leave a tombstone
-  Result<std::string> port_owner(uint16_t port);                 // a name, or empty
+  Result<> check_unclaimed(const protocol::Spec& spec);  // EEXIST if another has its address or a port
 
   // Calls back on this thread until `stop`: once with every record as soon as etcd answers, even if there
   // are none, and then with what changed. Outlasts any failure of etcd. A workload is removed only if it is

@@ -33,7 +33,13 @@ inline std::string namesakes(const std::string& gateway) { return kGateways + ga
 inline std::string namesake(const std::string& gateway, protocol::GatewayId id) {
   return fmt::format("{}{:016x}", namesakes(gateway), id);
 }
-inline std::string port(uint16_t number) { return fmt::format("/ccr/ports/{}", number); }
+// One for each of Spec::claims, in that order.
+inline std::vector<std::string> claims(const protocol::Spec& spec) {
+  if (spec.has_address()) return {"/ccr/addresses/" + spec.ip()};
+  std::vector<std::string> all;
+  for (const uint16_t port : spec.ports()) all.push_back(fmt::format("/ccr/ports/{}", port));
+  return all;
+}
 inline std::string tombstone(protocol::WorkloadId id) { return fmt::format("/ccr/tombstones/{:016x}", id); }
 inline std::string signature(protocol::WorkloadId id) { return fmt::format("/ccr/signatures/{:016x}", id); }
 inline std::string floors(protocol::WorkloadId id) { return fmt::format("/ccr/floors/{:016x}/", id); }
@@ -58,10 +64,10 @@ Result<T> decode_value(const KeyValue& entry) {
   return reading_json(entry.key + " in etcd", [&]() -> Result<T> {
     const Json stored = Json::parse(entry.value);
     const uint64_t format = stored.at("format");
-    if (format > kNotarisedFormat) {
+    if (format > kAddressFormat) {
       return tl::unexpected(
           Error{fmt::format("{} in etcd has format {}, and this ccr reads up to {}: upgrade it", entry.key,
-                            format, kNotarisedFormat),
+                            format, kAddressFormat),
                 EPROTONOSUPPORT});
     }
     return stored.at("value").get<T>();

@@ -3,12 +3,22 @@
 #include <algorithm>
 
 #include "base/json.h"
+#include "protocol/tcp/ip.h"
 
 namespace ccr::directory {
 
 using protocol::Role;
 
 bool HostInfo::has_role(Role role) const { return std::ranges::find(roles, role) != roles.end(); }
+
+bool HostInfo::is_on_subnet_of(const protocol::Spec& spec) const {
+  if (!spec.has_address()) return true;
+  const Result<protocol::tcp::Subnet> wanted = protocol::tcp::Subnet::parse(spec.address);
+  return wanted && std::ranges::any_of(client_subnets, [&](std::string_view own) {
+           const Result<protocol::tcp::Ip> ip = protocol::tcp::Ip::parse(own.substr(0, own.find('/')));
+           return ip && wanted->contains(*ip);
+         });
+}
 
 uint64_t HostInfo::copies(Role role) const {
   return role == Role::kPrimary ? primaries : role == Role::kStandby ? standbys : witnesses;
@@ -36,7 +46,7 @@ namespace fields {
 CCR_JSON_FIELDS(HostInfo, name, address, roles, rack, overcommit, cpu_features, memory_capacity, memory_used,
                 disk_capacity, disk_used, uplink_capacity, uplink_used, primaries, standbys, witnesses,
                 resyncs, unusable, draining, spares, disk, boot, record_format, notary_problem, version,
-                short_of_cpu, device)
+                short_of_cpu, device, client_subnets)
 CCR_JSON_FIELDS(GatewayInfo, name, address, rack, id, serving, failures, draining, left, machine,
                 record_format, version)
 CCR_JSON_FIELDS(LoggedEvent, workload, host, text, unix_ms, by)
@@ -55,6 +65,7 @@ void read_daemon(const Json& json, Daemon& daemon) {
 void to_json(Json& json, const HostInfo& host) {
   fields::to_json(json, host);
   if (host.device.empty()) json.erase("device");
+  if (host.client_subnets.empty()) json.erase("client_subnets");
 }
 void from_json(const Json& json, HostInfo& host) { read_daemon(json, host); }
 void to_json(Json& json, const GatewayInfo& gateway) { fields::to_json(json, gateway); }

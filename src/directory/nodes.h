@@ -9,6 +9,12 @@
 namespace ccr::directory {
 
 inline constexpr uint64_t kNotarisedFormat = 2;  // of a record that names notaries; 0.4.0 refuses it
+inline constexpr uint64_t kAddressFormat = 3;    // of one with an address; 0.5.0 refuses it
+
+// The least that a daemon must read to have any part in that workload.
+inline uint64_t format_of(const protocol::Spec& spec) {
+  return spec.has_address() ? kAddressFormat : kNotarisedFormat;
+}
 
 // A whole copy that its record no longer names. A new copy of that workload may take its room (R11).
 struct Spare {
@@ -42,16 +48,18 @@ struct HostInfo {
   std::vector<Spare> spares{};  // counted in what is used
   protocol::DiskId disk = 0;    // these two as a notary
   protocol::BootId boot = 0;
-  uint64_t record_format = kNotarisedFormat;    // the highest that it reads
+  uint64_t record_format = kAddressFormat;      // the highest that it reads
   std::optional<std::string> notary_problem{};  // why it cannot sign
   std::string version{};                        // ccr's, from 0.5
   std::string device{};  // the same for hosts whose folders share a disk; empty if not known
+  std::vector<std::string> client_subnets{};  // its own addresses on its --client-device
 
   bool shares_disk_with(const HostInfo& other) const { return !device.empty() && device == other.device; }
   bool has_old_image(protocol::WorkloadId workload) const {  // among its spares, in memory
     return std::ranges::any_of(
         spares, [&](const Spare& one) { return one.workload == workload && one.memory_bytes > 0; });
   }
+  bool is_on_subnet_of(const protocol::Spec& spec) const;  // or that has no address
   bool has_role(protocol::Role role) const;
   uint64_t copies(protocol::Role role) const;
   bool operator==(const HostInfo&) const = default;
@@ -83,14 +91,16 @@ struct GatewayInfo {
   std::vector<protocol::WorkloadId> serving;  // whose ports it listens on; `create` and `delete` wait on this
   std::vector<PortFailure> failures;  // also of ports that it listens on, while their clients are not served
   bool draining = false;
-  std::vector<ClientsLeft> left{};            // while it drains
-  std::string machine{};                      // of which its address may say nothing
-  uint64_t record_format = kNotarisedFormat;  // the highest that it reads
-  std::string version{};                      // ccr's, from 0.5
+  std::vector<ClientsLeft> left{};          // while it drains
+  std::string machine{};                    // of which its address may say nothing
+  uint64_t record_format = kAddressFormat;  // the highest that it reads
+  std::string version{};                    // ccr's, from 0.5
 
   // For Directory::set_draining. No host has such a name.
   static std::string mark_of(const std::string& name) { return "gateway/" + name; }
-  bool is_meant_for(const protocol::Spec& spec) const { return rack.empty() || rack == spec.rack; }
+  bool is_meant_for(const protocol::Spec& spec) const {
+    return !spec.has_address() && (rack.empty() || rack == spec.rack);
+  }
   bool operator==(const GatewayInfo&) const = default;
 };
 

@@ -15,9 +15,7 @@ Result<std::vector<Fd>> open_ports(const net::SocketAddress& first, const protoc
 }
 
 PortMapping mapping_of(const Fd& socket, const protocol::Spec& spec) {
-  const auto found =
-      std::ranges::find(spec.port_map, net::local_address(socket.get()).port, &PortMapping::port);
-  return found != spec.port_map.end() ? *found : PortMapping();
+  return spec.mapping_of(net::local_address(socket.get()).port);
 }
 
 void Listeners::add(Fd listener, const protocol::Spec& spec) {

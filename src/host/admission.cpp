@@ -138,7 +138,11 @@ Result<> check_host(const Services& services, const control::Admission& admissio
   const uint64_t lacking = admission.spec.cpu_features & ~channel::cpu_features();
   if (admission.member.role != Role::kWitness && lacking != 0)
     return fail("its CPU lacks {}, which the guest may use", channel::name_cpu_features(lacking));
-  return {};
+  if (!admission.spec.has_address() || admission.member.role == Role::kWitness) return {};
+  const protocol::tcp::Subnet address = CCR_TRY(protocol::tcp::Subnet::parse(admission.spec.address));
+  const bool is_new = admission.member.role == Role::kPrimary && !admission.source;
+  return is_new ? services.client_device.check_unused(address)
+                : services.client_device.find_for(address).map([](const edge::Device&) {});
 }
 
 Result<> create_workload(Services& services, const CopyRef& copy, const std::function<bool()>& caller_gone) {

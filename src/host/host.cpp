@@ -237,6 +237,10 @@ Result<> serve(Services& services, Copies& copies, Requests& requests, int lock_
     heap.step(Clock::now());
   };
   const Chores::Handle tending = services.chores.add({kPublishInterval, tend});
+  const Chores::Handle watching_device =
+      services.chores.add({copy::ClientDevice::kLookInterval,
+                           [&](const std::stop_token&) { services.client_device.look(Clock::now()); },
+                           [&] { return !services.options.client_device.empty(); }});
   first_chores = {};
   services.chores.run(ending.get_token());
   return {};
@@ -251,6 +255,7 @@ Result<> run(const Options& options, directory::Directory& directory, const net:
   const std::unique_ptr<Services> owned = CCR_TRY(construct<Services>(options, directory, security));
   Services& services = *owned;
   Copies copies(services);
+  if (!options.client_device.empty()) CCR_TRY(services.client_device.open(options.client_device));
   Requests requests(services, copies, CCR_TRY(identify(services)));
   if (const Result<> taken = options.take_over ? take_over(services) : Result<>(); !taken)
     return fail("cannot take over host {}: {}", options.name, taken.error().message);

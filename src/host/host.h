@@ -19,6 +19,7 @@ struct Options {
   Path data;
   std::vector<protocol::Role> roles;  // with none it is only a notary, which every host can be
   std::string rack;
+  std::string client_device;  // or empty, and then it runs no workload that has an address
   std::string version;        // ccr's
   uint64_t memory_bytes = 0;  // 0: all of the machine's
   bool overcommit = false;

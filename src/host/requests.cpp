@@ -139,6 +139,7 @@ directory::HostInfo Requests::describe_host(const std::vector<Census::Row>& rows
   host.memory_used = services_.memory.used();
   host.unusable = unusable().size();
   host.short_of_cpu = services_.is_short_of_cpu;
+  host.client_subnets = services_.client_device.subnets();
   const protocol::Notary as_notary = services_.notary->self();
   host.disk = as_notary.disk;
   host.boot = as_notary.boot;

@@ -92,6 +92,7 @@ enum class Readiness : uint8_t {
   kDiskFull,          // a witness that could not store a takeover's record
   kNoNotaries,        // it reaches no quorum without the primary's host
   kNoLog,             // its host cannot write a stopgap log, which a failover needs (W6)
+  kNoAddress,         // it could not serve the workload's address
 };
 
 struct Ack {

@@ -101,6 +101,17 @@ TEST_F(Ranking, ARecordWithNotariesKeepsAwayFromHostsOfVersion04) {
   EXPECT_EQ(obstacles(), "a, b: it runs ccr 0.4, which cannot read the record");
 }
 
+TEST_F(Ranking, AnAddressNeedsItsSubnetToRunAndThisVersionToBeKept) {
+  need.spec.address = "10.0.5.17/24";
+  hosts[0].client_subnets = hosts[1].client_subnets = {"fd00::2/64", "10.0.5.2/24"};
+  hosts[1].record_format = directory::kNotarisedFormat;
+  hosts[2].client_subnets = {"10.0.6.2/24"};
+  need.role = Role::kStandby;
+  EXPECT_THAT(order(), ElementsAre("a"));
+  need.role = Role::kWitness;
+  EXPECT_THAT(order(), ::testing::UnorderedElementsAre("a", "c"));
+}
+
 TEST_F(Ranking, ASecondWitnessTakesAnyDiskButANotarysAndADrainingOneLast) {
   hosts[0].draining = true;
   hosts[1].roles = {};

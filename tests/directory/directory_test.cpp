@@ -37,7 +37,19 @@ TEST_F(DirectoryTest, NamesAndPortsAreUnique) {
   EXPECT_THAT(error_of(directory.create(record_of("other", 2, 9000))),
               HasSubstr("belongs to the workload book"));
   EXPECT_EQ(must(directory.list()).size(), 1);
-  EXPECT_EQ(must(directory.port_owner(9001)), "");
+  EXPECT_TRUE(directory.check_unclaimed(record_of("third", 3, 9001).spec));
+}
+
+TEST_F(DirectoryTest, AnAddressIsUniqueAndTakesNoPort) {
+  protocol::Record first = record_of("first", 1, 9000);
+  protocol::Record second = record_of("second", 2, 9001);
+  first.spec.address = second.spec.address = "10.0.5.17/24";
+  must(directory.create(book));
+  EXPECT_EQ(must(directory.create(first)).record, first);
+  EXPECT_THAT(error_of(directory.create(second)),
+              HasSubstr("address 10.0.5.17 belongs to the workload first"));
+  EXPECT_TRUE(must(directory.remove(first.spec, std::nullopt)));
+  EXPECT_EQ(must(directory.create(second)).record, second);
 }
 
 TEST_F(DirectoryTest, AClaimantIsEitherBarredOrCreated) {
@@ -140,7 +152,8 @@ TEST_F(DirectoryTest, RemovalIsFinalAndSparesASuccessor) {
   EXPECT_EQ(must(directory.lookup("book", book.spec.id)).state, Lookup::State::kDeleted);
   EXPECT_EQ(must(directory.lookup("book", 2)).state, Lookup::State::kFound);
   EXPECT_EQ(must(directory.lookup("book", 3)).state, Lookup::State::kMissing);
-  EXPECT_EQ(must(directory.port_owner(9000)), "book");
+  EXPECT_THAT(error_of(directory.check_unclaimed(record_of("other", 4, 9000).spec)),
+              HasSubstr("port 9000 belongs to the workload book"));
 }
 
 TEST_F(DirectoryTest, RemovalAtARevisionSparesARecordThatHasChanged) {
@@ -167,7 +180,7 @@ TEST_F(DirectoryTest, AFloorOnlyRisesWithinItsGeneration) {
 
 TEST_F(DirectoryTest, ANewerFormatOrNonsenseIsRefused) {
   for (const auto& [value, message] :
-       {std::pair(R"({"format":3,"value":{}})", "upgrade"),
+       {std::pair(R"({"format":4,"value":{}})", "upgrade"),
         {"[", "cannot read"},
         {R"({"format":2,"order":"","value":{"spec":{"id":1,"name":"book"},"notaries":[{}]}})", "order"}}) {
     must(directory.etcd().commit({.then = {directory::txn::put("/ccr/workloads/book", value)}}));

@@ -63,7 +63,7 @@ TEST_F(EtcdSample, OpensWhole) {
     const protocol::Spec& spec = listed.record.spec;
     const protocol::Lookup found = must(directory_.lookup(spec.name, spec.id));
     EXPECT_EQ(found.floor, stored_.at(keys::floor(spec.id, found.record.generation)));
-    EXPECT_EQ(must(directory_.port_owner(spec.port)), spec.name);
+    EXPECT_TRUE(error_of(directory_.check_unclaimed({.port = spec.port})).ends_with("workload " + spec.name));
     records.push_back(found.record);
   }
   expect_whole(keys::kWorkloads, records);

@@ -4,9 +4,10 @@
 
 namespace ccr::protocol {
 
-// A disk may have gone back to before some gateway came.
+// A disk may have gone back to before some gateway came. And the clients of an address take no term.
 Fence::Fence(const Context& context, const Streams& inherited, Time lease_end, bool is_from_disk)
-    : lease_end_(lease_end), knows_gateways_(!is_from_disk) {
+    : lease_end_(lease_end), knows_gateways_(!is_from_disk && !context.record().spec.has_address()) {
+  if (context.record().spec.has_address()) return;
   for (const auto& [gateway, stream] : inherited.live()) {
     if (gateway == orphan_of(stream.slot) || gateway == kOutageMark) continue;
     unfenced_.insert(gateway);

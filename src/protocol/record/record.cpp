@@ -19,10 +19,22 @@ std::vector<uint16_t> Spec::ports() const {
   return all;
 }
 
-std::optional<uint16_t> Spec::port_shared_with(const Spec& other) const {
-  const std::vector<uint16_t> own = ports();
-  const auto shared = std::ranges::find_first_of(own, other.ports());
-  return shared != own.end() && *shared != 0 ? std::optional(*shared) : std::nullopt;
+PortMapping Spec::mapping_of(uint16_t own_port) const {
+  const auto found = std::ranges::find(port_map, own_port, &PortMapping::port);
+  return found != port_map.end() ? *found : PortMapping();
+}
+
+std::vector<std::string> Spec::claims() const {
+  if (has_address()) return {"address " + ip()};
+  std::vector<std::string> all;
+  for (const uint16_t number : ports()) all.push_back(fmt::format("port {}", number));
+  return all;
+}
+
+std::optional<std::string> Spec::claim_shared_with(const Spec& other) const {
+  const std::vector<std::string> own = claims();
+  const auto shared = std::ranges::find_first_of(own, other.claims());
+  return shared != own.end() && port != 0 ? std::optional(*shared) : std::nullopt;
 }
 
 std::string_view name_of(Role role) {
@@ -140,9 +152,34 @@ static void from_json(const nlohmann::json& json, StreamKind& kind) {
 CCR_JSON_FIELDS(Member, id, role, host, address, boot)
 CCR_JSON_FIELDS(Notary, host, address, disk, boot)
 CCR_JSON_FIELDS(Mark, term, index)
+
+namespace {
+namespace fields {
+
 CCR_JSON_FIELDS(Spec, id, name, heap_bytes, image_bytes, port, program_hash, argv, cpu_features,
                 fixed_epoch_ns, hang_limit_ns, client_buffer_bytes, rack, preferred_primary,
                 preferred_standby, preferred_witness, conversion, streams, port_map, destinations)
+
+}  // namespace fields
+}  // namespace
+
+// 0.5.0 would drop a field that it does not know, and serve the workload through gateways. So an address is
+// written in the place of the port's number, and 0.5.0 cannot read such a spec, wherever it meets one.
+void to_json(Json& json, const Spec& spec) {
+  fields::to_json(json, spec);
+  if (spec.has_address()) json["port"] = Json::object({{"address", spec.address}, {"number", spec.port}});
+}
+
+void from_json(const Json& json, Spec& spec) {
+  const auto port = json.find("port");
+  spec.address.clear();
+  if (port == json.end() || !port->is_object()) return fields::from_json(json, spec);
+  Json plain = json;
+  plain["port"] = port->at("number");
+  fields::from_json(plain, spec);
+  port->at("address").get_to(spec.address);
+}
+
 CCR_JSON_FIELDS(Poison, gateway, connection, skip_on_close)
 CCR_JSON_FIELDS(CrashNote, count, term, reason, in_timer, poisoned, suspended, timer_cancelled_in, in_close,
                 doubts)

@@ -83,9 +83,15 @@ struct Spec {
   StreamKind streams = StreamKind::kPlain;
   std::vector<PortMapping> port_map{};      // empty for a lone `--port P`; otherwise `port` is its first
   std::vector<std::string> destinations{};  // HOST:PORT, of --connect
+  std::string address{};  // such as 10.0.5.17/24, which moves with its primary; empty if gateways serve it
 
   std::vector<uint16_t> ports() const;
-  std::optional<uint16_t> port_shared_with(const Spec& other) const;
+  PortMapping mapping_of(uint16_t own_port) const;  // zeros for a lone `--port P`
+  bool has_address() const { return !address.empty(); }
+  std::string ip() const { return address.substr(0, address.find('/')); }
+  // What only one workload can have: its address, or else each port at the gateways. As people read it.
+  std::vector<std::string> claims() const;
+  std::optional<std::string> claim_shared_with(const Spec& other) const;
   bool operator==(const Spec&) const = default;
 };
 

@@ -244,9 +244,9 @@ bool Follower::hardly_runs(Time now) const {
 // With no successor, one that runs much of the time is better than none.
 bool Follower::is_too_slow(Time now) const { return stays_slow() && (has_successor || hardly_runs(now)); }
 
-bool Follower::within_lease(Time now) const {
-  return reconciled_ && !broken_ && !gone_ && now < lease_from_ + kLease;
-}
+Time Follower::lease_end() const { return lease_from_ + kLease; }
+
+bool Follower::within_lease(Time now) const { return reconciled_ && !broken_ && !gone_ && now < lease_end(); }
 
 bool Follower::answers(Time now) const {
   return reconciled_ && !is_down() && now < (lease_from_ == Time() ? heard_ : lease_from_) + kLease;

@@ -59,6 +59,7 @@ class Follower {
   bool may_be_restarting() const { return gone_ && !broken_ && !is_on_trial_; }
   bool is_silent(Time now, Duration patience) const { return gauge_.silence(heard_, now) >= patience; }
   bool within_lease(Time now) const;  // it has reconciled, and answered something sent that recently
+  Time lease_end() const;
   bool answers(Time now) const;  // the same, or it has just done so, and still outwaits the last term's lease
   bool has_reconciled() const { return reconciled_; }
   bool has_caught_up(const Log& log) const;  // about as far as one in sync is

@@ -86,7 +86,12 @@ void Primary::append(const GuestChunk& chunk, const std::vector<StreamUpdate>& u
 }
 
 Index Primary::on_chunk(const GuestChunk& chunk, bool digest) {
-  append(chunk, gateways_.take_updates(chunk.output, chunk.events_consumed));
+  std::vector<StreamUpdate> updates = gateways_.take_updates(chunk.output, chunk.events_consumed);
+  if (chunk.ends_epoch) gateways_.add_connection_changes(holding_.log.last().index + 1, updates);
+  for (StreamUpdate& update : updates) {
+    while (std::optional<StreamUpdate> part = update.split_off_surplus()) append({}, {std::move(*part)});
+  }
+  append(chunk, updates);
   if (digest) digest_at_ = holding_.applied;
   return holding_.applied;
 }
@@ -150,6 +155,27 @@ void Primary::test_witness() {
 void Primary::mark_outage() {
   if (frozen_ || switching_since_ || holding_.log.last().ends_epoch == 0) return;
   if (const std::optional<StreamUpdate> mark = gateways_.take_outage_mark()) append(kEmptyEpoch, {*mark});
+}
+
+void Primary::tick_streams(Time now) {
+  const bool may_release = release(now);
+  if (!context_.record().spec.has_address())
+    return gateways_.tick(may_release, followers_.is_behind_queue(now), now);
+  if (const Result<> served = gateways_.tick_address(may_release, now); !served)
+    stop("it lacks its clients' output: " + served.error().message);
+}
+
+// Handshakes, parked input and resets need an epoch even while the guest closes none. One at a time gathers
+// all that came meanwhile.
+bool Primary::may_commit_connections() const {
+  return released_ >= connections_committed_at_ && !frozen_ && !switching_since_ && !stopping_ &&
+         has_room() && holding_.log.last().ends_epoch != 0;
+}
+
+void Primary::commit_connections(Time now) {
+  const AddressStream* address = gateways_.address();
+  if (address != nullptr && address->wants_commit(now) && may_commit_connections())
+    connections_committed_at_ = on_chunk(kEmptyEpoch);
 }
 
 void Primary::on_pulse(CopyId from, const Pulse& pulse, Time now) {
@@ -282,9 +308,11 @@ Time Primary::tick(Time now) {
   const bool is_in_touch = is_vetting(now) && gateways_.count_heard(kGatewayAbsentAfter, now) > 0;
   gateways_.discount_isolation(
       !is_in_touch && (followers_.hears_no_backer(now) || followers_.awaits_silent_one(now)), now);
-  gateways_.tick(release(now), followers_.is_behind_queue(now), now);
+  tick_streams(now);
+  if (stopping_) return now;
   gateways_.feed_guest(followers_.is_held_back(now), now);
   mark_outage();
+  commit_connections(now);
   send_to_replicas(now);
   trim_log(now);
 
@@ -316,6 +344,10 @@ bool Primary::release(Time now) {
   if (*releasable > released_) last_release_ = now;
   released_ = std::max(released_, *releasable);
   gateways_.release(released_);
+  lease_end_ = now + kLease;
+  for (const Follower& follower : followers_) {
+    if (follower.awaited()) lease_end_ = std::min(lease_end_, follower.lease_end());
+  }
   return true;
 }
 

@@ -89,6 +89,9 @@ class Primary {
   const Streams& streams() const { return holding_.streams; }
   const Gateways& gateways() const { return gateways_; }
   Queries& queries() { return gateways_.queries(); }
+  void attach(AddressStream& address) { gateways_.attach(address); }
+  bool may_commit_connections() const;           // in an epoch of its own
+  Time lease_end() const { return lease_end_; }  // until then no successor releases anything (R6)
   ReplicaSet& replicas() { return replicas_; }
   Stopgap& stopgap() { return second_disk_.stopgap(); }
 
@@ -99,6 +102,8 @@ class Primary {
 
  private:
   void append(const GuestChunk& chunk, const std::vector<StreamUpdate>& updates);
+  void tick_streams(Time now);
+  void commit_connections(Time now);
   void take_over_from(const Predecessor& predecessor, HostSearch& search);
   void on_hello(GatewayId id, const Hello& hello, Time now);
   void on_replica_message(Follower& follower, const Message& message, Time now);
@@ -137,6 +142,8 @@ class Primary {
   Index first_index_ = 0;  // of this term
   Index released_ = 0;
   Time last_release_{};
+  Time lease_end_{};
+  Index connections_committed_at_ = 0;
   Index digest_at_ = 0;
   Index released_at_heartbeat_ = 0;
   bool had_laggard_ = false;

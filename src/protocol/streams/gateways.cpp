@@ -52,6 +52,7 @@ Gateways::Gateways(const Context& context, Term term, const Streams& streams, co
     for (auto& [id, gateway] : gateways_) doubt(gateway);
   }
   for (const GatewayId id : silences.passed_over) passed_over_[id] = now - silences.of.at(id).total;
+  if (context_.record().spec.has_address()) add_address(now);
 }
 
 void Gateways::Gateway::hear(Time when) {
@@ -82,6 +83,7 @@ Silences Gateways::silences(Time now) const {
 }
 
 void Gateways::on_hello(GatewayId id, const Hello& hello, Time now) {
+  if (address_id_ != 0) return;
   if (!hello.knows(context_.record())) context_.network.send(id, Lane::kGateway, Roster{context_.record()});
   if (hello.generation != context_.record().generation) return;
   if (streams_.is_retired(id)) return refuse(id, kSilentTooLong);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "protocol/record/record_keeper.h"
+#include "protocol/streams/address_stream.h"
 #include "protocol/streams/closing.h"
 #include "protocol/streams/dials.h"
 #include "protocol/streams/queries.h"
@@ -46,6 +47,14 @@ class Gateways {
   void release(Index index);
   void tick(bool may_release, bool behind_queue, Time now);
   Queries& queries() { return queries_; }
+
+  // A workload with an address has no gateway, and serves nobody until that stream is attached. It must stay
+  // for as long as this does.
+  void attach(AddressStream& address);
+  const AddressStream* address() const { return address_; }
+  // For the updates that end an epoch, and are about to become that entry, or a few from there on.
+  void add_connection_changes(Index next, std::vector<StreamUpdate>& updates);
+  Result<> tick_address(bool may_release, Time now);  // in place of tick. Fails if it cannot read its output
 
   // R10: the input that was resent after a crash goes in one event an epoch.
   bool careful() const;
@@ -145,6 +154,8 @@ class Gateways {
   };
 
   bool feed(GatewayId id, Gateway& gateway, Event event, uint64_t input_size);
+  void add_address(Time now);
+  void take_address_input(Time now);
   void add_orphan(uint64_t slot, Time now);
   void feed_retirement(GatewayId id, Gateway& gateway, Time now);
   void doubt(Gateway& gateway);
@@ -189,6 +200,8 @@ class Gateways {
   uint64_t closes_until_ = 0;  // of the last outage, as a count of all events fed
   std::map<GatewayId, Gateway> gateways_;
   uint64_t next_slot_;
+  GatewayId address_id_ = 0;  // in gateways_, or 0
+  AddressStream* address_ = nullptr;
   GatewayId fed_first_ = 0;
   GatewayId route_ = 0;                 // through which the guest dials, or 0
   std::vector<std::string> routed_to_;  // the destinations that it was told with that
@@ -202,6 +215,7 @@ class Gateways {
   uint64_t events_released_ = 0;
   uint64_t last_chunk_events_ = 0;
   std::deque<Mark> marks_;
+  Index released_epoch_ = 0;  // its last entry
   uint64_t released_progress_ = 0;
   bool has_inherited_greeting_ = false;
   bool has_served_ = false;

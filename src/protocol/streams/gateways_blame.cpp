@@ -38,6 +38,8 @@ bool Gateways::owes_abort(const Poison& poison) const {
 bool Gateways::is_spent(const Poison& poison) const {
   const auto found = gateways_.find(poison.gateway);
   if (found == gateways_.end()) return streams_.is_retired(poison.gateway);
+  if (poison.gateway == address_id_)
+    return !owes_abort(poison) && address_ != nullptr && !address_->knows(poison.connection);
   return !owes_abort(poison) && (found->second.closing || is_outbound(poison.connection) ||
                                  found->second.newest >= poison.connection);
 }

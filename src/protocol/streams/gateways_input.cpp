@@ -95,6 +95,7 @@ void Gateways::feed_query() {
 }
 
 void Gateways::feed_guest(bool link_is_short, Time now) {
+  if (address_ != nullptr) take_address_input(now);
   if (may_have_dead_connections() || !feed_aborts() || !feed_route(now)) return;
   feed_query();
   if (outage_ != Outage::kOver && !feed_closes(now)) return;
@@ -116,12 +117,12 @@ void Gateways::feed_guest(bool link_is_short, Time now) {
 }
 
 bool Gateways::awaits_resent_input(Time now) const {
-  return now - started_ < kGatherLimit && std::ranges::any_of(
-                                              gateways_,
-                                              [](const auto& one) {
-                                                return !one.second.greeted ||
-                                                       one.second.input.end() < one.second.resent_until;
-                                              });
+  return address_id_ == 0 && now - started_ < kGatherLimit &&
+         std::ranges::any_of(
+             gateways_,
+             [](const auto& one) {
+               return !one.second.greeted || one.second.input.end() < one.second.resent_until;
+             });
 }
 
 // Near clients that keep crashing the guest would end every term before a distant gateway had a reply.

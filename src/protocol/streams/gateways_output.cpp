@@ -80,6 +80,7 @@ void Gateways::end_epoch(Index index) {
 
 void Gateways::release(Index index) {
   for (; !marks_.empty() && marks_.front().index <= index; marks_.pop_front()) {
+    released_epoch_ = marks_.front().index;
     released_progress_ = marks_.front().progress;
     events_released_ = marks_.front().events;
     for (const auto& [id, offsets] : marks_.front().offsets) {

@@ -16,6 +16,12 @@ constexpr uint8_t kHeadsApart = 1;
 constexpr size_t kMinOutputApart = 96;  // less is quicker to copy than to leave in its entry
 constexpr uint64_t kMaxUndecodedEntryBytes = 8 * kMiB;
 constexpr uint64_t kEntryOverhead = 256;
+constexpr uint64_t kRetires = 1;  // these three are the flags of an update
+constexpr uint64_t kChangesConnections = 2;
+constexpr uint64_t kHasMoreChanges = 4;
+constexpr size_t kChangeBytesPerEntry = 512 * kKiB;
+constexpr size_t kMaxChangeBytes = 64 * kMiB;       // of an epoch
+constexpr uint32_t kConnectionsMagic = 0x4e4e4f43;  // "CONN"
 
 // All of an update but its output's bytes.
 void write_head(const StreamUpdate& update, Bytes& out) {
@@ -24,19 +30,26 @@ void write_head(const StreamUpdate& update, Bytes& out) {
   writer.varint(update.slot);
   writer.varint(update.consumed);
   writer.varint(update.confirmed);
-  writer.varint(update.retire ? 1 : 0);
+  writer.varint((update.retire ? kRetires : 0) | (update.connections.empty() ? 0 : kChangesConnections) |
+                (update.has_more_changes ? kHasMoreChanges : 0));
+  if (!update.connections.empty()) writer.sized(update.connections.view());
   writer.varint(update.output.size());
 }
 
 struct Head {
   StreamUpdate update;  // with no output
-  uint64_t output_size;
+  uint64_t output_size = 0;
 };
 
 Head read_head(Reader& reader) {
-  return {
-      {reader.fixed<GatewayId>(), reader.varint(), reader.varint(), reader.varint(), reader.varint() != 0},
-      reader.varint()};
+  Head head{{reader.fixed<GatewayId>(), reader.varint(), reader.varint(), reader.varint()}};
+  const uint64_t flags = reader.varint();
+  head.update.retire = (flags & kRetires) != 0;
+  head.update.has_more_changes = (flags & kHasMoreChanges) != 0;
+  if ((flags & kChangesConnections) != 0) head.update.connections = Blob::copy_of(reader.sized());
+  if (flags > (kRetires | kChangesConnections | kHasMoreChanges)) reader.reject();
+  head.output_size = reader.varint();
+  return head;
 }
 
 bool has_heads_apart(ByteView encoded) { return !encoded.empty() && encoded[0] == kHeadsApart; }
@@ -102,6 +115,13 @@ Result<Blob> StreamBuffer::read_at(uint64_t offset) const {
   const Piece& piece = *std::ranges::upper_bound(pieces_, offset, {}, &Piece::end);
   const Blob bytes = CCR_TRY(piece.bytes.read());
   return bytes.slice(bytes.view().last(piece.end - offset));
+}
+
+std::optional<StreamUpdate> StreamUpdate::split_off_surplus() {
+  if (connections.size() <= kChangeBytesPerEntry) return std::nullopt;
+  const Blob first = connections.slice(connections.view().first(kChangeBytesPerEntry));
+  connections = connections.slice(connections.view().subspan(first.size()));
+  return StreamUpdate{gateway, slot, consumed, confirmed, false, {}, first, true};
 }
 
 Bytes Streams::encode(const std::vector<StreamUpdate>& updates, codec::Effort effort) {
@@ -171,7 +191,7 @@ Result<> Streams::apply(const Entry& entry, const Keep& keep) {
     Result<Kept> kept = keep ? keep(output) : Kept(output);
     if (!kept && (entry.is_spilled() || output.size() > entry.size()))
       kept = Kept(output.size(), std::make_shared<OutputInEntry>(entry, number));
-    advance(updates[number], kept ? std::move(*kept) : Kept(output));
+    CCR_TRY(advance(updates[number], kept ? std::move(*kept) : Kept(output)));
   }
   return {};
 }
@@ -180,7 +200,7 @@ Result<> Streams::apply_heads(const Entry& entry) {
   const Apart apart = CCR_TRY(read_apart(entry.streams()));
   for (size_t number = 0; number < apart.heads.size(); ++number) {
     const auto& [update, size] = apart.heads[number];
-    advance(update, size == 0 ? Kept() : Kept(size, std::make_shared<OutputInEntry>(entry, number)));
+    CCR_TRY(advance(update, size == 0 ? Kept() : Kept(size, std::make_shared<OutputInEntry>(entry, number))));
     if (size == 0 || update.retire) continue;
     undecoded_.push_back(
         {update.gateway, live_.at(update.gateway).output.end(), entry.size() + kEntryOverhead});
@@ -205,10 +225,10 @@ Result<> Streams::decode_output(uint64_t entry_bytes_to_leave) {
 
 void Streams::apply(const StreamUpdate& update, const Keep& keep) {
   Result<Kept> kept = keep ? keep(update.output) : Kept(update.output);
-  advance(update, kept ? std::move(*kept) : Kept(update.output));
+  CCR_CHECK(advance(update, kept ? std::move(*kept) : Kept(update.output)));
 }
 
-void Streams::advance(const StreamUpdate& update, Kept output) {
+Result<> Streams::advance(const StreamUpdate& update, Kept output) {
   Stream& stream = live_[update.gateway];
   stream.slot = update.slot;
   next_slot_ = std::max(next_slot_, update.slot + 1);
@@ -216,10 +236,19 @@ void Streams::advance(const StreamUpdate& update, Kept output) {
   stream.consumed = update.consumed;
   stream.output.push(std::move(output));
   stream.output.drop_before(update.confirmed);
-  if (update.retire) {
-    live_.erase(update.gateway);
-    retired_.insert(update.gateway);
-  }
+  if (!update.retire) return change_connections(stream, update);
+  live_.erase(update.gateway);
+  retired_.insert(update.gateway);
+  return {};
+}
+
+Result<> Streams::change_connections(Stream& stream, const StreamUpdate& update) {
+  if (update.connections.empty()) return {};
+  if (partial_changes_.empty() && !update.has_more_changes)
+    return stream.connections.apply(update.connections.view());
+  if (partial_changes_.size() > kMaxChangeBytes) return fail("an epoch changes its connections too much");
+  append(partial_changes_, update.connections.view());
+  return update.has_more_changes ? Result<>() : stream.connections.apply(std::exchange(partial_changes_, {}));
 }
 
 uint64_t Streams::held_bytes() const {
@@ -253,6 +282,30 @@ Result<> Streams::save(Bytes& to) const {
     }
     writer.sized({});
   }
+  save_connections(writer);
+  return {};
+}
+
+// Only an address adds anything, so that hosts which know of none can read every other workload's.
+void Streams::save_connections(Writer& writer) const {
+  for (const auto& [gateway, stream] : live_) {
+    if (stream.connections.records().empty() && stream.connections.next_id() == tcp::Table().next_id())
+      continue;
+    Bytes table;
+    stream.connections.save(table);
+    writer.fixed(kConnectionsMagic);
+    writer.fixed(gateway);
+    writer.sized(table);
+  }
+}
+
+Result<> Streams::load_connections(Reader& reader) {
+  while (reader.remaining() > 0) {
+    const bool is_table = reader.fixed<uint32_t>() == kConnectionsMagic;
+    const auto stream = live_.find(reader.fixed<GatewayId>());
+    if (!is_table || stream == live_.end()) return fail("the saved streams are damaged");
+    stream->second.connections = CCR_TRY(tcp::Table::load(reader.sized()));
+  }
   return {};
 }
 
@@ -271,6 +324,7 @@ Result<Streams> Streams::load(ByteView saved) {
       stream.output.push(Blob::copy_of(piece));
     }
   }
+  CCR_TRY(streams.load_connections(reader));
   if (!reader.finished()) return fail("the saved streams are damaged");
   return streams;
 }

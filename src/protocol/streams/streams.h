@@ -9,6 +9,7 @@
 
 #include "codec/delta.h"
 #include "protocol/replication/entry.h"
+#include "protocol/tcp/table.h"
 
 namespace ccr::protocol {
 
@@ -43,8 +44,9 @@ class StreamBuffer {
 
 struct Stream {
   uint64_t slot = 0;
-  uint64_t consumed = 0;  // input offset
-  StreamBuffer output;    // events
+  uint64_t consumed = 0;     // input offset
+  StreamBuffer output;       // events
+  tcp::Table connections{};  // of an address. A gateway keeps its own
 };
 
 // Stands for the gateway that had this slot in the workload of a backup. Real gateways' ids are random.
@@ -61,6 +63,11 @@ struct StreamUpdate {
   uint64_t confirmed = 0;
   bool retire = false;
   Blob output;
+  Blob connections{};             // changes of the stream's table
+  bool has_more_changes = false;  // they go on in the epoch's next entry
+
+  // Takes out the first changes, unless all fit in an entry. The result needs an earlier one of the epoch.
+  std::optional<StreamUpdate> split_off_surplus();
 };
 
 // May move bytes that will be held for long out of memory.
@@ -102,12 +109,16 @@ class Streams {
     uint64_t entry_bytes;
   };
   Result<> apply_heads(const Entry& entry);
-  void advance(const StreamUpdate& update, Kept output);
+  Result<> advance(const StreamUpdate& update, Kept output);
+  Result<> change_connections(Stream& stream, const StreamUpdate& update);
+  void save_connections(Writer& writer) const;
+  Result<> load_connections(Reader& reader);
 
   std::deque<Undecoded> undecoded_;
   uint64_t undecoded_entry_bytes_ = 0;
   std::map<GatewayId, Stream> live_;
   std::set<GatewayId> retired_;
+  Bytes partial_changes_;  // none at the end of an epoch
   uint64_t next_slot_ = 1;
   uint64_t progress_ = 0;
 };

@@ -83,6 +83,14 @@ size_t Service::count_unsettled() {
   return std::ranges::count_if(connections_, [](const auto& entry) { return !entry.second->is_settled(); });
 }
 
+std::vector<Connection*> Service::unsettled() {
+  std::vector<Connection*> found;
+  for (const auto& [id, connection] : connections_) {
+    if (!connection->is_settled()) found.push_back(connection.get());
+  }
+  return found;
+}
+
 Connection* Service::find(ConnectionId id) {
   const auto found = connections_.find(id);
   if (found == connections_.end()) return nullptr;

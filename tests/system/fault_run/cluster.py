@@ -13,6 +13,7 @@ from fault_run.clocks import WallClock
 from fault_run.record import Outage
 from harness.control import Control
 from harness.etcd import MEMBERS, Etcd
+from harness.network import Segment
 from harness.processes import Process, program, run
 from harness.sandbox import Disk, Network, mount_private_memory
 from harness.scope import Failure, wait_for
@@ -38,22 +39,25 @@ class Cluster:
     def __init__(
         self, scope, binaries, logs, hosts=5, disks=False, flags=None, move_back=False, clocks=None,
         overcommit=True, log_limit="16MiB", notaries=NOTARIES, disk_size=DISK_SIZE, gateway_folders=False,
+        by_address=False,
     ):
         """With `disks` each host has a file system to itself. `flags` has more flags for some hosts.
 
         With `clocks` each host has a wall clock to itself, and those in it start that many seconds ahead.
         Hosts that are only notaries, notary0 and so on, make up for fewer hosts than `notaries`.
+        With `by_address` there is no gateway, and the caller shares a segment with the hosts.
         """
         self.scope = scope
         self.binaries = binaries
         self.logs = logs
         self.hosts = [f"host{index}" for index in range(hosts)]
         self.notaries = [f"notary{index}" for index in range(notaries - hosts)]
-        self.gateways = ["gateway0", "gateway1"]
+        self.gateways = [] if by_address else ["gateway0", "gateway1"]
         self.etcd = [f"etcd{index}" for index in range(MEMBERS)]
         self.processes = {}
         self.outages = []
         self.network = Network(scope, logs)
+        self.segment = Segment() if by_address else None
         self.data = logs / "data"
         mount_private_memory(scope, self.data)
         self.clocks = {}
@@ -73,13 +77,17 @@ class Cluster:
             name: Disk(scope, self.data / name, disk_size) for name in self.hosts + self.notaries if disks
         }
         for name in self.hosts + self.notaries:
+            node = self.network.add(name)
+            if has_device := self.segment and name in self.hosts:
+                self.segment.join(node)
             self._start(
                 "host",
                 name,
-                f"--listen={self.network.add(name).address}:{HOST_PORT}",
+                f"--listen={node.address}:{HOST_PORT}",
                 f"--data={self.folder(name)}",
                 *([f"--log-limit={log_limit}"] if log_limit else []),  # small, so that faults meet merges
                 *(["--roles=notary"] if name in self.notaries else []),
+                *([f"--client-device={Segment.DEVICE}"] if has_device else []),
                 *(["--overcommit"] if overcommit else []),
                 *([] if move_back else ["--no-move-back"]),
                 *(flags or {}).get(name, []),
@@ -137,6 +145,13 @@ class Cluster:
         self.network.cut(names, set(self.processes) - set(names))
         self._note_outages(names)
 
+    def die_silently(self, *names):
+        """Not even their kernels send a packet any more."""
+        self.freeze(*names)
+        self._set_passing(names, False)
+        self.isolate(*names)
+        self.kill(*names)
+
     def set_clock(self, host, error):
         self.clocks[host].set(error)
 
@@ -187,6 +202,7 @@ class Cluster:
         for outage in ending:
             outage.end = time.time()
         self.network.heal()
+        self._set_passing({outage.node for outage in ending}, True)
         killed = {outage.node for outage in ending if outage.forgets}
         # A host or a gateway refuses to start without etcd.
         for name in sorted({outage.node for outage in ending}, key=lambda name: name not in self.etcd):
@@ -209,6 +225,10 @@ class Cluster:
         if name in self.clocks:
             command = self.clocks[name].enter + command
         self.processes[name] = Process(self.scope, name, command, self.logs)
+
+    def _set_passing(self, names, passes):
+        for name in set(names) & set(self.hosts) if self.segment else ():
+            self.segment.set_passing(self.network.nodes[name], passes)
 
     def _signal(self, names, number):
         for name in names:

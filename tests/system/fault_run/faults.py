@@ -35,6 +35,10 @@ class Faults:
         self._hit(self._target["primary"])
         self._go_on()
 
+    def primary_dies_silently(self):
+        self._cluster.die_silently(self._target["primary"])
+        self._go_on()
+
     def replica_fails(self):
         self._hit(self._target[self._random.choice(ROLES[1:])])
         self._go_on()

@@ -9,6 +9,7 @@ from fault_run.clients import PATIENCE_SECONDS, THINK_SECONDS, Client, Repeater
 from fault_run.record import Record, Sample
 from harness.control import ROLES, Workload, unprotected
 from harness.load import UNTIL_STOPPED, Load
+from harness.network import Segment, ip_of
 from harness.processes import program
 from harness.scope import Failure, wait_for
 from harness.usage import read_usage
@@ -17,6 +18,7 @@ PRIMARY, STANDBY, WITNESS = "host0", "host1", "host2"  # of both workloads, at f
 PROMISED_PAUSE = 1
 CHAIN_PORT = 9000
 MATCHER_PORT = 9001
+ADDRESSES = {"chain": Segment.address(0), "matcher": Segment.address(1)}  # if the cluster has a segment
 PEAK_RATE = 25_000
 RATE_PER_CORE = 2500
 SAMPLE_SECONDS = 0.1
@@ -36,13 +38,16 @@ class Trial:
         self.cluster = cluster
         self.record = Record(outages=cluster.outages)
         self.addresses = [cluster.address(name) for name in cluster.gateways]
+        matcher_addresses = self.addresses
+        if cluster.segment:
+            self.addresses, matcher_addresses = ([ip_of(each)] for each in ADDRESSES.values())
         self._create(dict(zip(ROLES, (PRIMARY, STANDBY, WITNESS))), chain_options or {})
 
         scope = cluster.scope
         load = [program(cluster.binaries, "ccr-load"), f"--rate={rate}", "--sessions=20", "--warm-up=0"]
         load += [f"--seconds={UNTIL_STOPPED}", f"--timeout={PATIENCE_SECONDS}"]
         load += ["--reconnect"] if gateways_fail else []
-        self.load = Load(scope, load, self.addresses, [MATCHER_PORT], cluster.logs)
+        self.load = Load(scope, load, matcher_addresses, [MATCHER_PORT], cluster.logs)
         self.clients = [self.client(first) for first in (0, 1, 0, 1)]
         self._threads = [Repeater(scope, each.step, THINK_SECONDS, each.interrupt) for each in self.clients]
         self._threads.append(Repeater(scope, self._sample, SAMPLE_SECONDS))
@@ -113,7 +118,8 @@ class Trial:
             log = self.cluster.processes[name].output()
             assert "Sanitizer" not in log, f"a sanitizer has reported in the log of {name}"
             self.record.read_log(name, log)
-        assert self.record.acceptances and self.record.resyncs, "the logs have changed their form"
+        has_acceptances = self.record.acceptances or not self.cluster.gateways
+        assert has_acceptances and self.record.resyncs, "the logs have changed their form"
         if problems := results["errors"] + checker.breaches(self.record):
             raise Failure("; ".join(problems))
         return max(checker.longest_wait(self.record), results["longest_wait_ms"] / 1000)
@@ -121,9 +127,11 @@ class Trial:
     def _create(self, hosts, chain_options):
         chain, matcher = (program(self.cluster.binaries, name) for name in ("ccr-chain-guest", "ccr-matcher"))
         control = self.cluster.control
-        control.create(Workload("chain", CHAIN_PORT, "128MiB", [chain]), hosts | chain_options)
+        flags = {name: hosts | {"address": at} for name, at in ADDRESSES.items() if self.cluster.segment}
+        chain_flags = flags.get("chain", hosts) | chain_options
+        control.create(Workload("chain", CHAIN_PORT, "128MiB", [chain]), chain_flags)
         command = [matcher, "--open", "--prefill=32MiB"]
-        control.create(Workload("matcher", MATCHER_PORT, "512MiB", command), hosts)
+        control.create(Workload("matcher", MATCHER_PORT, "512MiB", command), flags.get("matcher", hosts))
 
     def _sample(self):
         began = time.time()

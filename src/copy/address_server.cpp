@@ -1,0 +1,167 @@
+#include "copy/address_server.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include "net/destinations.h"
+#include "net/socket.h"
+
+namespace ccr::copy {
+namespace {
+
+using protocol::AddressStream;
+
+constexpr Duration kGiveWayAfter = 300ms;  // a link may drop for a moment
+constexpr Duration kSilenceLimit = 60s;    // of a client's machine
+constexpr Duration kRetryInterval = 2ms;
+constexpr size_t kShareOfDescriptors = 4;
+
+// The host's links and files, and its other workloads, need descriptors too.
+size_t most_connections() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_cur / kShareOfDescriptors;
+}
+
+Result<AddressStream::Peer> as_peer(const Result<net::SocketAddress>& resolved) {
+  if (!resolved) return tl::unexpected(Error{resolved.error().message, EHOSTUNREACH});
+  const net::Address numeric = resolved->numeric();
+  const Result<protocol::tcp::Ip> ip = protocol::tcp::Ip::parse(numeric.host);
+  if (!ip) return tl::unexpected(Error{ip.error().message, EHOSTUNREACH});
+  return AddressStream::Peer{*ip, numeric.port};
+}
+
+}  // namespace
+
+AddressServer::AddressServer(Services& services, net::Loop& loop, const protocol::Spec& spec)
+    : services_(services),
+      loop_(loop),
+      name_(spec.name),
+      address_(protocol::tcp::Subnet::parse(spec.address)) {}
+
+void AddressServer::look(Time now) {
+  next_look_ = now + ClientDevice::kLookInterval;
+  const Result<edge::Device> device =
+      address_.and_then(std::bind_front(&ClientDevice::find_for, &services_.client_device));
+  problem_ = !device ? device.error().message : failure_;
+  if (!device || is_reserving_) return;
+  if (device->index != reserved_on_ && edge_) problem_ = device->name + " has been replaced";
+  if (device->index != reserved_on_ && !edge_) reserve(*device);
+}
+
+void AddressServer::reserve(const edge::Device& device) {
+  is_reserving_ = true;
+  services_.workers.start([this, mailbox = loop_.mailbox(), device, address = *address_] {
+    mailbox.post([this, index = device.index, made = edge::Reservation::make(device, address)]() mutable {
+      is_reserving_ = false;
+      problem_ = failure_ = made ? "" : made.error().message;
+      reservation_.reset();
+      if (!made) return;
+      reservation_.emplace(std::move(*made));
+      reserved_on_ = index;
+    });
+  });
+}
+
+void AddressServer::read(protocol::Node& node, Time now) {
+  if (now >= next_look_) look(now);
+  if (problem_.empty()) sound_at_ = now;
+  protocol::Primary* primary = node.primary();
+  if (primary == nullptr && edge_ && !awaits_restart(node)) stop();
+  if (primary != nullptr && !primary->stopping()) {
+    if (!is_attached_) lead(node, *primary);
+    if (now - sound_at_ >= kGiveWayAfter && primary->switch_over(now)) {
+      sound_at_ = now;
+      warn("giving way, since it cannot serve its address: " + problem_);
+    }
+  }
+  if (!edge_) return;
+  edge_->tick(now);
+  stream_due_ = stream_->serve(now);
+}
+
+bool AddressServer::awaits_restart(const protocol::Node& node) const {
+  const protocol::Record& record = node.record();
+  return record.primary.id == node.self().id && record.term <= term_ + 1 && record.halted.empty();
+}
+
+// With no term in between, the log still has all the changes that the Service has given.
+void AddressServer::lead(protocol::Node& node, protocol::Primary& primary) {
+  const protocol::GatewayId id = protocol::address_stream_of(node.record());
+  if (edge_ && (primary.term() != term_ + 1 || id != stream_id_)) stop();
+  if (!edge_) {
+    if (!reservation_ || is_reserving_) return;
+    const auto found = primary.streams().live().find(id);
+    const protocol::Stream none;
+    const protocol::Stream& inherited = found != primary.streams().live().end() ? found->second : none;
+    record_ = &node.record();
+    stream_ = std::make_shared<AddressStream>(static_cast<AddressEnvironment&>(*this), *record_, inherited);
+    stream_id_ = id;
+    edge_.emplace(loop_, *std::exchange(reservation_, std::nullopt), inherited.connections, *stream_);
+    edge_->service().set_most_connections(most_connections());
+    stream_->use(edge_->service());
+  }
+  term_ = primary.term();
+  is_attached_ = true;
+  primary.attach(*stream_);
+}
+
+Time AddressServer::write(protocol::Node& node, Time now) {
+  const protocol::Primary* primary = node.primary();
+  if (primary != nullptr && !primary->stopping() && !is_attached_ && reservation_ && !is_reserving_)
+    return now;
+  if (!edge_) return problem_.empty() ? Time::max() : next_look_;
+  if (primary != nullptr) edge_->set_lease(primary->lease_end());
+  if (!is_started_ && stream_->may_start()) start(now);
+  Time due = edge_->tick(now);
+  for (const protocol::tcp::Tuple& peer : edge_->service().take_rollbacks())
+    warn(fmt::format("reset the client at {}, which has seen output that this copy lacks",
+                     peer.peer.text(peer.peer_port)));
+  if (primary != nullptr && stream_->wants_commit(now) && primary->may_commit_connections()) return now;
+  if (!is_started_ && stream_->may_start()) due = std::min(due, now + kRetryInterval);
+  return stream_->has_work() ? now : std::min(due, stream_due_);
+}
+
+// Its predecessor may be another thread of this machine, which has yet to stop.
+void AddressServer::start(Time now) {
+  const Result<> started = edge_->start(now);
+  is_started_ = started.has_value();
+  failure_ = started ? "" : started.error().message;
+  if (started) next_look_ = now;
+}
+
+void AddressServer::end_term(bool may_restart) {
+  is_attached_ = false;
+  if (edge_ && !may_restart) stop();
+}
+
+void AddressServer::stop() {
+  reservation_.emplace(std::move(*edge_).stop());
+  edge_.reset();
+  stream_.reset();
+  is_started_ = false;
+  failure_.clear();
+}
+
+void AddressServer::resolve(ConnectionId dial, const std::string& destination) {
+  const auto answer = [mailbox = loop_.mailbox(), stream = std::weak_ptr(stream_),
+                       dial](const Result<AddressStream::Peer>& peer) {
+    mailbox.post([stream, dial, peer] {
+      if (const std::shared_ptr<AddressStream> living = stream.lock()) living->on_resolved(dial, peer);
+    });
+  };
+  const Result<net::Address> allowed = net::find_allowed(record_->spec.destinations, destination);
+  if (!allowed) return answer(tl::unexpected(allowed.error()));
+  net::resolve_afresh(*allowed,
+                      [answer](const Result<net::SocketAddress>& resolved) { answer(as_peer(resolved)); });
+}
+
+bool AddressServer::is_dead(const protocol::tcp::Connection& socket) {
+  if (socket.descriptor() < 0) return false;
+  const net::Silence silence = net::silence_of(socket.descriptor());
+  return silence.is_asked && silence.length >= kSilenceLimit;
+}
+
+void AddressServer::warn(const std::string& text) { spdlog::warn("{}: {}", name_, text); }
+
+}  // namespace ccr::copy

@@ -1,0 +1,59 @@
+// Serves a workload's address from the loop of a copy in memory, while that is the primary. Until then it
+// keeps ready what takes long to get. It belongs to the copy's thread, which calls read, ticks the node, and
+// calls write, in that order.
+#pragma once
+
+#include "copy/services.h"
+#include "edge/edge.h"
+#include "protocol/node.h"
+
+namespace ccr::copy {
+
+class AddressServer final : private protocol::AddressEnvironment {
+ public:
+  AddressServer(Services& services, net::Loop& loop, const protocol::Spec& spec);
+
+  void read(protocol::Node& node, Time now);
+  Time write(protocol::Node& node, Time now);
+  // Before the node hears that its guest has stopped. The sockets stay if that is to restart here (R10).
+  void end_term(bool may_restart);
+
+  const std::string& problem() const { return problem_; }  // if not empty, why it cannot serve, or could not
+  bool is_serving() const { return is_started_; }
+  size_t count_clients() const { return stream_ ? stream_->count_clients() : 0; }
+
+ private:
+  void look(Time now);
+  void reserve(const edge::Device& device);
+  void lead(protocol::Node& node, protocol::Primary& primary);
+  void start(Time now);
+  void stop();
+  bool awaits_restart(const protocol::Node& node) const;
+
+  void resolve(ConnectionId dial, const std::string& destination) override;
+  bool is_dead(const protocol::tcp::Connection& socket) override;
+  void warn(const std::string& text) override;
+
+  Services& services_;
+  net::Loop& loop_;
+  const std::string name_;
+  const Result<protocol::tcp::Subnet> address_;
+  std::optional<edge::Reservation> reservation_;  // while there is no edge
+  int reserved_on_ = 0;                           // that device's index
+  bool is_reserving_ = false;
+  std::string failure_ = "its filter is being loaded";  // of the last reservation or start
+  std::string problem_ = failure_;
+  Time next_look_{};
+  Time sound_at_ = Clock::now();  // when it last had no problem
+
+  std::shared_ptr<protocol::AddressStream> stream_;  // only a resolver's answer has another, weak pointer
+  std::optional<edge::Edge> edge_;
+  protocol::Term term_ = 0;  // of those two
+  protocol::GatewayId stream_id_ = 0;
+  const protocol::Record* record_ = nullptr;  // the node's
+  bool is_attached_ = false;
+  bool is_started_ = false;
+  Time stream_due_ = Time::max();
+};
+
+}  // namespace ccr::copy

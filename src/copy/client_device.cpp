@@ -1,0 +1,56 @@
+#include "copy/client_device.h"
+
+namespace ccr::copy {
+namespace {
+
+constexpr Duration kSetUpInterval = 1s;  // a network manager may have removed the rule
+
+}  // namespace
+
+Result<> ClientDevice::open(const std::string& name) {
+  const edge::Device device = CCR_TRY(edge::Device::find(name));
+  CCR_TRY(edge::check_support());
+  CCR_TRY(edge::set_up(device));
+  CCR_TRY(edge::remove_leftovers(device));
+  name_ = name;
+  const std::lock_guard lock(mutex_);
+  seen_ = device;
+  return {};
+}
+
+void ClientDevice::look(Time now) {
+  Result<edge::Device> device = edge::Device::find(name_);
+  if (device && now >= next_set_up_) {
+    device = edge::set_up(*device).map([&] { return *device; });
+    if (device) next_set_up_ = now + kSetUpInterval;
+  }
+  const std::lock_guard lock(mutex_);
+  seen_ = std::move(device);
+}
+
+Result<edge::Device> ClientDevice::seen() const {
+  const std::lock_guard lock(mutex_);
+  return seen_;
+}
+
+std::vector<std::string> ClientDevice::subnets() const {
+  std::vector<std::string> texts;
+  for (const protocol::tcp::Subnet& own : seen().value_or(edge::Device()).addresses)
+    texts.push_back(own.text());
+  return texts;
+}
+
+Result<edge::Device> ClientDevice::find_for(const protocol::tcp::Subnet& address) const {
+  edge::Device device = CCR_TRY(seen());
+  CCR_TRY(device.can_serve(address));
+  return device;
+}
+
+Result<> ClientDevice::check_unused(const protocol::tcp::Subnet& address) const {
+  const edge::Device device = CCR_TRY(find_for(address));
+  const std::optional<std::string> holder = CCR_TRY(edge::find_holder(device, address.ip));
+  return holder ? fail("{} is in use, by the machine with the MAC {}", address.ip.text(), *holder)
+                : Result<>();
+}
+
+}  // namespace ccr::copy

@@ -1,0 +1,32 @@
+// The device of --client-device, on which a host serves its workloads' addresses, as it was last seen. Any
+// thread may call.
+#pragma once
+
+#include <mutex>
+
+#include "edge/device.h"
+
+namespace ccr::copy {
+
+class ClientDevice {
+ public:
+  static constexpr Duration kLookInterval = 100ms;
+
+  // Before the first copy. These two block for a moment.
+  Result<> open(const std::string& name);  // names what the host lacks
+  void look(Time now);
+
+  std::vector<std::string> subnets() const;  // the host's own addresses there
+  Result<edge::Device> find_for(const protocol::tcp::Subnet& address) const;  // or why it cannot serve that
+  Result<> check_unused(const protocol::tcp::Subnet& address) const;          // asks the subnet, and blocks
+
+ private:
+  Result<edge::Device> seen() const;
+
+  std::string name_;
+  Time next_set_up_{};
+  mutable std::mutex mutex_;
+  Result<edge::Device> seen_ = fail("it has no --client-device");
+};
+
+}  // namespace ccr::copy

@@ -1,0 +1,217 @@
+// The turns of an address's clients: what their sockets have taken and brought, and their ends.
+#include "protocol/streams/address_stream.h"
+
+#include <algorithm>
+
+#include "base/hash.h"
+#include "protocol/timing.h"
+
+namespace ccr::protocol {
+namespace {
+
+constexpr Duration kLookForDeadInterval = 3s;
+constexpr Duration kTimeToTellEnds = 2s;
+
+bool has_left(const tcp::Connection& socket) { return socket.has_input_ended() || is_over(socket.phase()); }
+
+}  // namespace
+
+GatewayId address_stream_of(const Record& record) {
+  return checksum(as_bytes("address"), generation_of(record)) >> 1 | 1;  // neither 0 nor an orphan's
+}
+
+AddressStream::AddressStream(AddressEnvironment& environment, const Record& record, const Stream& inherited)
+    : environment_(environment),
+      record_(record),
+      input_(inherited.consumed),
+      input_released_(inherited.consumed),
+      output_end_(inherited.output.begin()) {}
+
+void AddressStream::use(tcp::Service& service) {
+  service_ = &service;
+  service.set_ports(record_.spec.ports());
+  for (tcp::Connection* socket : service.inherited()) inherit(*socket);
+}
+
+AddressStream::Client& AddressStream::add(tcp::Connection& socket, Connection::State state) {
+  Connection connection(group_, socket.id(), std::move(state), now_);
+  return clients_.try_emplace(socket.id(), std::move(connection), socket).first->second;
+}
+
+AddressStream::Client* AddressStream::find(ConnectionId id) {
+  const auto found = clients_.find(id);
+  return found == clients_.end() ? nullptr : &found->second;
+}
+
+void AddressStream::line_up(Client& client) {
+  if (!std::exchange(client.is_in_line, true)) line_.push_back(client.connection.id());
+}
+
+void AddressStream::on_opened(tcp::Connection& socket) {
+  if (!is_outbound(socket.id())) add(socket);
+  on_ready(socket);
+}
+
+void AddressStream::on_ready(tcp::Connection& socket) {
+  if (Client* client = find(socket.id())) line_up(*client);
+}
+
+Time AddressStream::serve(Time now) {
+  now_ = now;
+  if (!began_) return Time::max();
+  if (group_.follow_answers(now)) {
+    for (const ConnectionId id : awaiting_answer_) {
+      if (Client* client = find(id)) {
+        client->awaits_answer = false;
+        line_up(*client);
+      }
+    }
+    awaiting_answer_.clear();
+  }
+  serve_line();
+  if (now >= next_sweep_ || group_.is_overdrawn(total_unsent_)) sweep();
+  if (stage_ == Stage::kProbing) probe();
+  if (stage_ == Stage::kTellingEnds) end_outage();
+  if (has_work()) return now;
+  if (stage_ != Stage::kServing) return now + kRetryInterval;
+  if (clients_.empty()) return Time::max();
+  return total_unsent_ > 0 || !line_.empty() ? next_sweep_ : std::max(next_sweep_, next_look_for_dead_);
+}
+
+void AddressStream::serve_line() {
+  being_served_.swap(line_);
+  auto next = being_served_.begin();
+  for (; next != being_served_.end() && has_room(); ++next) {
+    if (Client* client = find(*next)) serve(*client);
+  }
+  line_.insert(line_.begin(), next, being_served_.end());
+  being_served_.clear();
+}
+
+void AddressStream::serve(Client& client) {
+  client.is_in_line = false;
+  if (stage_ != Stage::kServing && !has_left(client.socket)) return;
+  Connection& connection = client.connection;
+  tcp::Connection& socket = client.socket;
+  if (!socket.was_open()) {
+    if (!is_over(socket.phase())) return;
+    connection.fail_dial(socket.error());
+    return remove(client);
+  }
+  if (!std::exchange(client.is_announced, true)) announce(client);
+  follow_output(client);
+  if (connection.is_too_slow(client.unsent, now_))
+    return disconnect(client, fmt::format("which left {} bytes unread", client.unsent));
+  read(client);
+  if (connection.holds_input() || !socket.is_at_end()) return;
+  connection.end_input();
+  if (is_over(socket.phase())) remove(client);
+}
+
+void AddressStream::announce(Client& client) {
+  const tcp::Tuple& tuple = client.socket.tuple();
+  const std::string peer = tuple.peer.text(tuple.peer_port);
+  if (is_outbound(client.connection.id())) return client.connection.on_dialled(peer);
+  Bytes data;
+  Arrival{peer, record_.spec.mapping_of(tuple.own_port)}.write(data);
+  push({EventKind::kOpen, client.connection.id(), data});
+}
+
+void AddressStream::follow_output(Client& client) {
+  Connection& connection = client.connection;
+  const tcp::Connection& socket = client.socket;
+  if (socket.taken() > client.taken)
+    connection.on_taken(socket.taken() - std::exchange(client.taken, socket.taken()), now_);
+  const uint64_t unsent = is_over(socket.phase()) ? 0 : socket.unsent();
+  total_unsent_ += unsent - std::exchange(client.unsent, unsent);
+  if (socket.phase() == tcp::Phase::kReset)
+    connection.fail_output(socket.has_input_ended() ? EPIPE : ECONNRESET);
+  if (unsent == 0 && connection.guest() == Connection::Guest::kShut) connection.end_output();
+}
+
+// One that has had a turn goes round once more, and so waits behind those that have had none.
+void AddressStream::read(Client& client) {
+  Connection& connection = client.connection;
+  tcp::Connection& socket = client.socket;
+  size_t passed = 0;
+  if (connection.holds_input()) {
+    passed = connection.pass_held_input(client.unsent, now_);
+  } else if (socket.may_read() && connection.input_room() > 0) {
+    const ByteView input = socket.read(connection.input_room());
+    if (!input.empty()) passed = connection.on_input(input, !socket.may_read(), client.unsent, now_);
+    follow_output(client);  // the read may have found a reset
+  }
+  if (connection.holds_input() ? passed > 0 : socket.may_read() && passed > 0) {
+    line_up(client);
+  } else if (connection.holds_input() && !std::exchange(client.awaits_answer, true)) {
+    awaiting_answer_.push_back(connection.id());
+  }
+}
+
+// Nothing tells of a client that has stopped reading, or whose machine is gone.
+void AddressStream::sweep() {
+  next_sweep_ = now_ + Connection::kStalledAfter;
+  const bool looks_for_dead = now_ >= next_look_for_dead_;
+  if (looks_for_dead) next_look_for_dead_ = now_ + kLookForDeadInterval;
+  for (auto next = clients_.begin(); next != clients_.end();) {
+    Client& client = (next++)->second;
+    if (!client.is_announced) continue;
+    follow_output(client);
+    if (client.connection.is_too_slow(client.unsent, now_)) {
+      disconnect(client, fmt::format("which left {} bytes unread", client.unsent));
+    } else if (looks_for_dead && environment_.is_dead(client.socket)) {
+      disconnect(client, "whose machine has stopped answering");
+    } else if (client.connection.holds_input()) {
+      line_up(client);
+    }
+  }
+  while (group_.is_overdrawn(total_unsent_)) {
+    Client& worst =
+        std::ranges::max_element(clients_, {}, [](const auto& one) { return one.second.unsent; })->second;
+    disconnect(worst, fmt::format("which left {} bytes unread", worst.unsent));
+  }
+}
+
+// A peer has as long to answer as a gateway would have.
+void AddressStream::probe() {
+  if (now_ - *began_ >= kRetireSilentAfter) {
+    for (const tcp::Connection* socket : service_->unsettled()) {
+      if (Client* client = find(socket->id()); client != nullptr && client->is_announced)
+        disconnect(*client, "which did not answer after an outage");
+    }
+  } else if (service_->count_unsettled() > 0) {
+    return;
+  }
+  for (auto& [id, client] : clients_) line_up(client);
+  while (has_work()) serve_line();
+  stage_ = Stage::kTellingEnds;
+  tells_ends_until_ = now_ + kTimeToTellEnds;
+}
+
+// An end may stand behind input that passes only as the guest answers.
+void AddressStream::end_outage() {
+  const auto is_leaving = [](const auto& one) {
+    return has_left(one.second.socket) && (one.second.connection.holds_input() || one.second.is_in_line);
+  };
+  if (now_ < tells_ends_until_ && std::ranges::any_of(clients_, is_leaving)) return;
+  stage_ = Stage::kServing;
+  for (auto& [id, client] : clients_) line_up(client);
+}
+
+// A reset, so that the client cannot take what it got for all that there was.
+void AddressStream::disconnect(Client& client, std::string_view reason) {
+  const tcp::Tuple& tuple = client.socket.tuple();
+  environment_.warn(fmt::format("disconnected a client at {}, {}", tuple.peer.text(tuple.peer_port), reason));
+  client.socket.abort(ECONNRESET);
+  client.connection.disconnect();
+  remove(client);
+}
+
+// Its record stays until the guest knows.
+void AddressStream::remove(Client& client) {
+  client.connection.on_removed();
+  total_unsent_ -= client.unsent;
+  clients_.erase(client.connection.id());
+}
+
+}  // namespace ccr::protocol

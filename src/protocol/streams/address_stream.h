@@ -1,0 +1,145 @@
+// The stream of a workload's address. It does for its primary what a gateway would, with no link in between:
+// it turns a tcp::Service's connections into events, and released output into calls of that Service. No I/O;
+// the copy's thread calls it.
+//
+// It keeps input until an entry has consumed it, and outlives a primary that restarts in place (R10). Any
+// other successor makes a new one from its checkpoint, and delivers the unconfirmed output again.
+#pragma once
+
+#include <unordered_map>
+
+#include "protocol/streams/connection.h"
+#include "protocol/streams/streams.h"
+#include "protocol/tcp/service.h"
+
+namespace ccr::protocol {
+
+// A forced recovery begins another, so that no connection joins two histories.
+GatewayId address_stream_of(const Record& record);
+
+// No call may call back into the stream.
+class AddressEnvironment {
+ public:
+  virtual ~AddressEnvironment() = default;
+  virtual void resolve(ConnectionId dial, const std::string& destination) = 0;  // then on_resolved
+  virtual bool is_dead(const tcp::Connection& socket) = 0;  // its peer's machine has long been silent
+  virtual void warn(const std::string& text) = 0;
+};
+
+class AddressStream final : public InputStream, public tcp::Listener {
+ public:
+  struct Peer {
+    tcp::Ip ip;
+    uint16_t port = 0;
+  };
+
+  // `record` outlives it. `inherited` is its stream in the checkpoint, or an empty one.
+  AddressStream(AddressEnvironment& environment, const Record& record, const Stream& inherited);
+  void use(tcp::Service& service);  // made from that stream's table, with this as its listener
+
+  // For its owner.
+  bool may_start() const { return began_.has_value(); }  // the Service: all that was inherited is released
+  Time serve(Time now);                                  // after the Service's tick. Returns when it is due
+  bool has_work() const { return may_start() && !line_.empty() && has_room(); }
+  void on_resolved(ConnectionId dial, const Result<Peer>& peer);
+  size_t count_clients() const { return clients_.size(); }
+
+  // For its primary.
+  const StreamBuffer& unconsumed_input();
+  // R10: the input that a crash may have undone ends there. After a takeover, the clients send that again.
+  uint64_t resent_until() const { return resent_until_; }
+  void expect_resent_input();
+  // R7: the guest waits until the input has the end of each connection that died in an outage.
+  bool is_probing() const { return stage_ == Stage::kProbing; }
+  void begin_probing() { stage_ = Stage::kProbing; }
+  void on_consumed(uint64_t offset);
+  bool wants_commit(Time now) const { return service_->wants_commit(now); }
+  tcp::Changes end_epoch(Index index) { return service_->take_changes(index, now_); }
+  bool knows(ConnectionId id) const { return service_->find(id) != nullptr; }  // the guest may hear of it
+  uint64_t output_end() const { return output_end_; }
+  // A release is these three: its entry, each piece of its output, and how much input that answers.
+  void release(Index index, Time now);
+  void deliver(ByteView output);
+  void end_release(uint64_t input);
+
+  void push(const Event& event) override;
+  const Record& record() const override { return record_; }
+  uint64_t input_released() const override { return input_released_; }
+  uint64_t input_end() const override { return input_.end() + batch_.size(); }
+  uint64_t others_progress() const override { return 0; }
+
+  void on_opened(tcp::Connection& socket) override;
+  void on_ready(tcp::Connection& socket) override;
+
+ private:
+  // After an outage only the clients that have left are read at first.
+  enum class Stage : uint8_t { kProbing, kTellingEnds, kServing };
+  struct Client {
+    Client(Connection begun, tcp::Connection& own) : connection(std::move(begun)), socket(own) {}
+
+    Connection connection;
+    tcp::Connection& socket;
+    uint64_t taken = socket.taken();  // these two when it was last served
+    uint64_t unsent = 0;
+    bool is_announced = false;  // by a kOpen
+    bool is_in_line = false;
+    bool awaits_answer = false;
+  };
+  struct Pushed {
+    uint64_t end;
+    ConnectionId id;
+    EventKind kind;
+    uint32_t amount;  // of bytes or credit
+  };
+
+  // address_stream_guest.cpp
+  void inherit(tcp::Connection& socket);
+  void deliver(const Event& event);
+  void dial(ConnectionId id, std::string_view destination);
+  void close(tcp::Connection& socket);
+  void begin();
+
+  Client& add(tcp::Connection& socket, Connection::State state = {});
+  Client* find(ConnectionId id);
+  void line_up(Client& client);
+  void serve_line();
+  void serve(Client& client);
+  void announce(Client& client);
+  void follow_output(Client& client);
+  void read(Client& client);
+  void sweep();
+  void probe();
+  void end_outage();
+  void disconnect(Client& client, std::string_view reason);
+  void remove(Client& client);
+
+  AddressEnvironment& environment_;
+  const Record& record_;
+  tcp::Service* service_ = nullptr;
+  ConnectionGroup group_{*this};
+  std::unordered_map<ConnectionId, Client> clients_;
+  std::vector<ConnectionId> line_;  // these three may name clients that are gone
+  std::vector<ConnectionId> being_served_;
+  std::vector<ConnectionId> awaiting_answer_;
+  std::vector<ConnectionId> ended_;  // inherited, and the guest knows
+
+  Bytes batch_;
+  StreamBuffer input_;
+  std::deque<Pushed> unconsumed_;
+  uint64_t input_released_;
+  uint64_t resent_until_ = 0;
+  Duration time_to_resend_{};  // from `began_`
+  Stage stage_ = Stage::kServing;
+  Time tells_ends_until_{};
+
+  Index released_ = 0;
+  uint64_t output_end_;
+  uint64_t total_unsent_ = 0;
+
+  Time now_{};  // as of the last release or serve
+  std::optional<Time> began_;
+  Time next_sweep_{};
+  Time next_look_for_dead_{};
+};
+
+}  // namespace ccr::protocol
