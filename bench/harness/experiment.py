@@ -80,10 +80,10 @@ class Experiment:
         if bench.writers:
             probe = Probe(
                 self._scope,
-                bench.gateways[0],
+                ",".join(bench.addresses_of(bench.writers)) if bench.segment else bench.gateways[0],
                 [each.port for each in bench.writers],
                 self._logs,
-                bench.near.enter,
+                bench.clients.enter,
             )
         progress(f"measuring, after {options.warm_up:g} s of warm-up")
         self._begin("load", rate, options.warm_up)
@@ -111,7 +111,7 @@ class Experiment:
         self._start_unix = time.time() + warm_up
         if bench.matchers:
             command = [
-                *bench.near.enter,
+                *bench.clients.enter,
                 self._load_program,
                 "--rate",
                 rate,
@@ -124,11 +124,11 @@ class Experiment:
                 "--closed-loop",
                 options.closed_loop or 0,
                 *(f"--burst-at={at}" for at in burst_times(options) if name == "load"),
+                *(["--own-addresses"] if bench.segment else []),
                 *split_all(options.load_arg),
             ]
-            self._load = Load(
-                self._scope, command, bench.gateways, [each.port for each in bench.matchers], self._logs, name
-            )
+            addresses, ports = bench.addresses_of(bench.matchers), [each.port for each in bench.matchers]
+            self._load = Load(self._scope, command, addresses, ports, self._logs, name)
             self._start_unix = self._load.start_unix
         self._sleep_until(0)
 

@@ -204,7 +204,7 @@ def add_cluster_options(parser: Parser) -> None:
         help="hosts that only witness (default: each witness is on the next primary's host)",
     )
     add("--witnesses-behind-link", action="store_true", help="put those hosts (at least one) by the standby")
-    add("--gateways", type=positive_count, default=2, metavar="N", help="(default 2)")
+    add("--gateways", type=count, default=2, metavar="N", help="(default 2)")
     add("--host-arg", action="append", default=[], metavar="WORDS", help="added to every `ccr host`")
     add("--gateway-arg", action="append", default=[], metavar="WORDS", help="added to every `ccr gateway`")
 

@@ -4,6 +4,7 @@ It runs as a process of its own, so that it can sit in a network namespace and t
 """
 
 import asyncio
+import itertools
 import json
 import signal
 import sys
@@ -27,6 +28,7 @@ class Probe:
     def __init__(
         self, scope: ExitStack, address: str, ports: Sequence[int], logs: Path, enter: Command = ()
     ) -> None:
+        """The address may be one for each port, with commas."""
         self.process = Process(
             scope,
             "probe",
@@ -93,7 +95,8 @@ async def main(address: str, *ports: str) -> None:
     stop = asyncio.Event()
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop.set)
     print("ready", flush=True)
-    print(json.dumps(await asyncio.gather(*(converse(address, int(port), stop) for port in ports))))
+    servers = zip(itertools.cycle(address.split(",")), map(int, ports))
+    print(json.dumps(await asyncio.gather(*(converse(*server, stop) for server in servers))))
 
 
 if __name__ == "__main__":

@@ -14,7 +14,7 @@ from typing import TypeVar
 from harness.control import Control, Workload
 from harness.etcd import MEMBERS, Etcd
 from harness.monitor import Sample
-from harness.network import Link, Namespace
+from harness.network import Link, Namespace, Segment, ip_of
 from harness.options import Options, WriterGroup
 from harness.processes import Command, Process, program, run
 from harness.scope import progress, temporary_directory
@@ -76,16 +76,33 @@ def in_parallel(action: Callable[[T], None], items: Iterable[T]) -> None:
 
 
 class Bench:
-    """Workloads that clients reach at `gateways`, from inside the namespace `near`."""
+    """Workloads in the namespace `near`, which clients reach from `clients` at addresses_of() them."""
 
-    def __init__(self, scope: ExitStack, logs: Path) -> None:
+    def __init__(self, scope: ExitStack, options: Options, logs: Path) -> None:
         self.near = Namespace(scope, "near", NEAR_ADDRESS, logs)
+        self.clients = self.near
         self.gateways = ["127.0.0.1"]
+        self.segment: Segment | None = None  # with no gateways, each workload has an address there
+        if not options.gateways:
+            self.clients = Namespace(scope, "clients", Segment.CLIENT_ADDRESS, logs)
+            self.segment = Segment(self.clients.enter)
+            self.segment.join(self.near)
         self.matchers: list[Workload] = []
         self.writers: list[Workload] = []
         self.processes: dict[str, list[Process]] = defaultdict(list)  # by role
         self._scope = scope
         self._logs = logs
+
+    @property
+    def workloads(self) -> list[Workload]:
+        return self.matchers + self.writers
+
+    def own_address(self, workload: Workload) -> str:
+        return Segment.address(self.workloads.index(workload))
+
+    def addresses_of(self, workloads: list[Workload]) -> list[str]:
+        """One for each, or else the gateways'."""
+        return [ip_of(self.own_address(each)) for each in workloads] if self.segment else self.gateways
 
     def pids(self, clients: dict[str, list[Process]]) -> dict[str, list[int]]:
         return {role: [each.pid for each in group] for role, group in (self.processes | clients).items()}
@@ -104,21 +121,23 @@ class Bench:
 
 class Floor(Bench):
     def __init__(self, scope: ExitStack, options: Options, logs: Path) -> None:
-        super().__init__(scope, logs)
+        super().__init__(scope, options, logs)
         self.matchers = matchers(options, "ccr-matcher-floor")
         for matcher in self.matchers:
             runner, *flags = matcher.command
-            listen = f"{self.gateways[0]}:{matcher.port}"
+            if self.segment:
+                self.near.run(f"ip address add {self.own_address(matcher)} dev {Segment.DEVICE}")
+            listen = f"{self.addresses_of([matcher])[0]}:{matcher.port}"
             self._start("matcher", matcher.name, [*self.near.enter, runner, "--listen", listen, *flags])
         for matcher, process in zip(self.matchers, self.processes["matcher"]):
-            process.wait_for_listener(self.gateways[0], matcher.port, START_SECONDS)
+            process.wait_for_listener(self.addresses_of([matcher])[0], matcher.port, START_SECONDS)
 
 
 class Rack(Bench):
     """Primaries, etcd, gateways and clients are near. The standby and its spare are far, behind the link."""
 
     def __init__(self, scope: ExitStack, options: Options, logs: Path) -> None:
-        super().__init__(scope, logs)
+        super().__init__(scope, options, logs)
         self.matchers = matchers(options, matcher_name(options))
         self.writers = writers(options)
         self.hosts: dict[str, Process] = {}
@@ -126,6 +145,8 @@ class Rack(Bench):
         self._ccr = program(options.bin, "ccr")
         self._far = Namespace(scope, "far", FAR_ADDRESS, logs)
         self.link = Link(self.near, self._far, options.link)
+        if self.segment:
+            self.segment.join(self._far)
 
         self._data = temporary_directory(scope, options.witness_dir)
         in_memory = temporary_directory(scope, Path("/dev/shm"))
@@ -140,10 +161,6 @@ class Rack(Bench):
         placements = self._start_hosts()
         self.control.wait_for_nodes(len(self.hosts), len(self.gateways))
         self._create(placements)
-
-    @property
-    def workloads(self) -> list[Workload]:
-        return self.matchers + self.writers
 
     def sample(self, clients: dict[str, list[Process]]) -> Sample:
         sample = super().sample(clients)
@@ -214,6 +231,7 @@ class Rack(Bench):
                 "r",
                 "--overcommit",
                 *flags,
+                *([f"--client-device={Segment.DEVICE}"] if self.segment else []),
                 *split_all(self._options.host_arg),
             ),
         )
@@ -223,9 +241,12 @@ class Rack(Bench):
     def _create(self, placements: list[dict[str, str]]) -> None:
         progress(f"creating {len(placements)} workloads")
         epoch = {"epoch": self._options.epoch} if self._options.epoch else {}
-        in_parallel(
-            lambda pair: self.control.create(pair[0], pair[1] | epoch), zip(self.workloads, placements)
-        )
+
+        def create(workload: Workload) -> None:
+            address = {"address": self.own_address(workload)} if self.segment else {}
+            self.control.create(workload, placements[self.workloads.index(workload)] | epoch | address)
+
+        in_parallel(create, self.workloads)
         self.control.wait_until_protected()
 
 

@@ -25,6 +25,7 @@ void add_options(CLI::App& app, Settings& settings) {
   app.add_option("--gateways", settings.gateways,
                  "IPv4 addresses; each server's sessions are spread over them")
       ->delimiter(',');
+  app.add_flag("--own-addresses", settings.has_own_addresses, "--gateways has one address for each server");
   app.add_option("--ports", settings.ports, "One port for each server")->delimiter(',')->required();
   app.add_option("--sessions", settings.sessions, "For each server")->check(CLI::Range(1, 10'000));
   app.add_option("--symbols", settings.symbols, "As the servers were given")
@@ -110,6 +111,8 @@ Result<> start_timetable(const Settings& settings) {
 
 Result<Json> run(const Settings& settings) {
   const std::vector<in_addr> gateways = CCR_TRY(parse_gateways(settings.gateways));
+  if (settings.has_own_addresses && gateways.size() != settings.ports.size())
+    return fail("--own-addresses needs as many --gateways as --ports");
   CCR_TRY(allow_many_sockets());
   keep_freed_memory();
   prepare_this_threads_heap();

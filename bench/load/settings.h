@@ -10,8 +10,9 @@ namespace ccr::load {
 
 struct Settings {
   std::vector<std::string> gateways{"127.0.0.1"};
-  std::vector<uint16_t> ports;  // one for each server
-  uint32_t sessions = 200;      // for each server
+  bool has_own_addresses = false;  // `gateways` then has one for each server
+  std::vector<uint16_t> ports;     // one for each server
+  uint32_t sessions = 200;         // for each server
   uint32_t symbols = 1000;
   uint32_t seed = 1;
   std::string sender_prefix = "LOAD";

@@ -39,7 +39,8 @@ Worker::Server::Server(const Settings& settings, const Timetable& timetable, uin
       traders(settings, timetable, index, Clock::now()),
       connections(settings.sessions) {
   for (size_t session = 0; session < connections.size(); ++session) {
-    connections[session].gateway = (index + session) % settings.gateways.size();
+    connections[session].gateway =
+        settings.has_own_addresses ? index : (index + session) % settings.gateways.size();
   }
 }
 
@@ -215,7 +216,7 @@ Result<> Worker::drop(Server& server, uint32_t session, int code) {
                 code == 0 ? "closed by the other side" : std::generic_category().message(code));
   }
   connection.wanted = *again;
-  connection.gateway = (connection.gateway + 1) % gateways_.size();
+  if (!settings_.has_own_addresses) connection.gateway = (connection.gateway + 1) % gateways_.size();
   return {};
 }
 
