@@ -85,7 +85,9 @@ Starting takes 10 ms for 200 connections, and 165 ms for 5,000, of which 95 are 
 
 It passed its first 1,000 seeds untouched, so the mutations came next, and three survived. Two scenarios were too weak, and the stand-in never read a FIN ahead of its guest.
 
-Seed 13390 then hung. A FIN had left while the socket was still resending inherited output, and the peer's ACK of it was not lowered, so the socket dropped every later segment.
+Seed 13390 then hung. A FIN had left while the socket was still resending inherited output, and the peer's ACK of it was not lowered, so the socket dropped every later segment. After the fix, 49,500 further seeds passed.
+
+A test on the real kernel once seemed to show an ACK before its commit. It had looked at the wrong record: two SYNs that wait for a neighbour's answer swap places in one run of sixteen.
 
 ## Not shown
 

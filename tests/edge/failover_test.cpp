@@ -78,7 +78,8 @@ TEST_P(Failover, ParkedInputAndStoredOutputSurvive) {
 
 TEST_P(Failover, ANewProcessOnTheSameMachineGoesOn) {
   connect(tcp::kEchoPort);
-  ASSERT_TRUE(run_until_all_progress());
+  connect(tcp::kEchoPort, {.interval = 1h, .reads = false});  // the kernel would reset it
+  ASSERT_TRUE(run_until([&] { return peers_.back().sent() == 100 && peers_.back().unacknowledged() == 0; }));
   workload_->kill(primary_);
   workload_->start_primary(machine_);
   ASSERT_TRUE(run_until_all_progress());

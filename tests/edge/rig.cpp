@@ -187,6 +187,16 @@ Peer& Rig::accept_dial(uint16_t port, const Peer::Habits& habits) {
   return peers_.emplace_back(loop_, std::move(socket), habits, peers_.size());
 }
 
+// Two peers' SYNs may overtake each other, so its id is not known.
+const tcp::ConnectionRecord& Rig::record() const {
+  static const tcp::ConnectionRecord none;
+  const uint16_t port = net::local_address(peers_.front().socket().get()).port;
+  for (const auto& [id, found] : workload_->checkpoint.table.records()) {
+    if (found.handshake.tuple.peer_port == port) return found;
+  }
+  return none;
+}
+
 bool Rig::run_until(const std::function<bool()>& condition, Duration patience) {
   for (const Time deadline = Clock::now() + patience; !condition();) {
     if (Clock::now() > deadline) return false;

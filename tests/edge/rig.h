@@ -79,7 +79,7 @@ class Rig : public testing::TestWithParam<bool> {
   [[nodiscard]] bool run_until_all_progress();  // the peers that read, and have not ended
   void finish_all();                            // expects each to end in order
 
-  const tcp::ConnectionRecord& record() const { return workload_->checkpoint.table.records().at(1); }
+  const tcp::ConnectionRecord& record() const;  // of the first peer, or an empty one
 
   enum class Fault : uint8_t { kKill, kPowerCut, kFreeze, kCutOff };
   void fail_over(Fault fault);  // to the other host
