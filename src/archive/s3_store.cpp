@@ -13,8 +13,9 @@
 namespace ccr::archive {
 namespace {
 
-constexpr ptrdiff_t kRacers = 4;
-constexpr int kRaces = 3;
+constexpr ptrdiff_t kRacers = 2;
+constexpr int kMostRaces = 4;
+constexpr Duration kRacingTime = 1s;   // some servers make each loser wait for seconds
 constexpr Duration kHeadStart = 30ms;  // for the server to look at the requests' conditions
 
 tl::unexpected<Error> stops_short() { return fail("the store's listing stops short"); }
@@ -68,7 +69,8 @@ class S3Store final : public ObjectStore {
   }
 
   Result<bool> has_atomic_writes() override {
-    for (int round = 0; round < kRaces; ++round) {
+    const Time limit = Clock::now() + kRacingTime;
+    for (int round = 0; round < kMostRaces && Clock::now() < limit; ++round) {
       const std::string name = fmt::format("probes/{:016x}", random_id());
       Result<int> winners = race_for(name);
       std::ignore = remove(name);  // only `--keep` needs the right to
