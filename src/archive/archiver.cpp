@@ -100,6 +100,7 @@ Result<> Archiver::ship(const std::stop_token& stop) {
     const Standing standing = step ? step->standing : Standing::kOwner;
     if (standing == Standing::kStranger) return is_a_strangers(archive_);
     // After `--forget`, the next archiver may begin anew.
+    was_listed |= has_enlisted_;  // and the record is from after that
     const bool is_listed = is_enlisted(progress().record, archive_.url());
     was_listed |= is_listed;
     if (!step && step.error().code == ENOENT && was_listed && !is_listed) return tl::unexpected(step.error());
@@ -163,7 +164,10 @@ void Archiver::watch(const std::stop_token& stop) {
       // One that was forgotten while its store was away is expected again once it works.
       const bool is_back =
           !is_enlisted(known.record, note.url) && known.safe_until > Clock::now() - kReportInterval;
-      if ((wanted != enlisted || is_back) && enlist(site_, spec_, note)) enlisted = wanted;
+      if ((wanted != enlisted || is_back) && enlist(site_, spec_, note)) {
+        enlisted = wanted;
+        if (read_record()) has_enlisted_ = true;
+      }
     }
     tell_replicas(feeds);
     if (!progress_.wait(&Progress::wants_record, kReportInterval, stop)) return;

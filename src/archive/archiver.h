@@ -24,6 +24,7 @@ class Archiver {
   Progress progress() const { return progress_.get(); }
   Result<bool> audit() { return bases_.audit(); }
   Result<> read_record();
+  bool has_enlisted() const { return has_enlisted_; }  // whatever the record says by now
 
  private:
   Result<> ship(const std::stop_token& stop);
@@ -39,6 +40,7 @@ class Archiver {
   const Options options_;
   std::set<std::string> stored_contacts_;
   std::atomic<bool> is_deleted_ = false;
+  std::atomic<bool> has_enlisted_ = false;
   SharedProgress progress_;
   BaseKeeper bases_{site_, archive_, progress_, options_.keep};
 };

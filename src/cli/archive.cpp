@@ -73,6 +73,7 @@ class ArchiveCommand : public ClusterCommand {
 
  private:
   struct Job {
+    bool was_enlisted = false;  // its thread's, so this must outlive `outcome`
     std::future<Result<>> outcome;
     Time retry_at = Time::min();
   };
@@ -178,8 +179,8 @@ class ArchiveCommand : public ClusterCommand {
     Result<> outcome;
     if (Clock::now() >= job.retry_at) {
       job.retry_at = Time::max();
-      outcome = start_async([this, &cluster, spec] {
-                  return archive_one(cluster, spec);
+      outcome = start_async([this, &cluster, spec, &job] {
+                  return archive_one(cluster, spec, job.was_enlisted);
                 }).map([&](auto started) { job.outcome = std::move(started); });
     }
     if (job.outcome.valid() && job.outcome.wait_for(0s) == std::future_status::ready)
@@ -191,7 +192,7 @@ class ArchiveCommand : public ClusterCommand {
 
   // A workload that is being created has its record sealed in a moment. One that was claimed may yet be
   // taken back.
-  Result<> archive_one(const Cluster& cluster, const protocol::Spec& spec) const {
+  Result<> archive_one(const Cluster& cluster, const protocol::Spec& spec, bool& was_enlisted) const {
     bool has_given_way = false;
     do {
       const Result<protocol::Lookup> found = cluster.notaries->lookup(spec);
@@ -201,13 +202,18 @@ class ArchiveCommand : public ClusterCommand {
         continue;
       }
       if (has_given_way && !found->record.handed_over.empty()) continue;
-      Result<> outcome = open(found->record).and_then([&](const Archive& archive) {
-        return archive::Archiver(site_of(cluster), archive, found->record, options_).run(cluster.stop);
-      });
-      // The command goes on, so only the lag can tell that this one has no archive. The next try repeats
-      // this.
       const protocol::ArchiveNote note{url_of(found->record), static_cast<uint64_t>(*options_.max_lag / 1us)};
-      if (!outcome && all_) std::ignore = archive::enlist(site_of(cluster), spec, note);
+      was_enlisted |= archive::is_enlisted(found->record, note.url);
+      Result<> outcome = open(found->record).and_then([&](const Archive& archive) {
+        archive::Archiver archiver(site_of(cluster), archive, found->record, options_);
+        Result<> ended = archiver.run(cluster.stop);
+        was_enlisted |= archiver.has_enlisted();
+        return ended;
+      });
+      // The command goes on, so only the lag can tell that this one has no archive. Doing that twice would
+      // undo `--forget`.
+      if (!outcome && all_ && !was_enlisted)
+        was_enlisted = archive::enlist(site_of(cluster), spec, note).has_value();
       if (!outcome || !all_) return outcome;
       has_given_way = true;
     } while (cluster.pause(kListingInterval));

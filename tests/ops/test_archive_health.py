@@ -167,3 +167,23 @@ def test_a_running_archiver_follows_forget(scope, binaries, tmp_path, cluster):
 
     wait_for("it to end", has_ended, 60)
     assert archiver.kill() == 1
+
+
+def test_an_archiver_of_all_that_fails_does_not_undo_forget(scope, binaries, tmp_path, cluster):
+    create(cluster, "kv", binaries / "ccr-kv")
+    vault = tmp_path / "vault"
+    archiver = start_archiver(scope, cluster, tmp_path, "--all", "--to", vault)
+    await_archive(cluster)
+    archiver.wait_for_output("stored a base")
+    vault.rename(tmp_path / "lost")
+
+    def has_given_up():
+        if "cannot archive kv" in archiver.output():
+            return True
+        if any(one["problem"] for one in cluster.control.status()["kv"]["archives"]):
+            outcome(cluster.control.command("archive", "kv", "--to", vault, "--forget"))
+        return False
+
+    wait_for("it to give up", has_given_up, 60)
+    record = json.loads(etcdctl(cluster, "get", "--print-value-only", "/ccr/workloads/kv"))["value"]
+    assert not record.get("archives")
