@@ -10,7 +10,7 @@ Testers halted the book, or had others' orders refused, in seven ways (bugs 680 
 | Orders that one order trades with | 8,192, and [its rest is canceled](time-priority.md) |
 | Withdrawn orders in an order's way | 16,384, or 2,048 that each take a level or a report with them. Then it is canceled too. |
 | Cancels after a disconnect or a reset | 2,048 in a slice |
-| Costly messages in a row | Their connection waits once its own credit is 8 ms in debt. Then it takes turns on the shared credit, whose debt ends at 16 ms. |
+| Costly messages in a row | The next costly one waits once its connection's own credit is 8 ms in debt. It takes a turn on the shared credit, whose debt ends at 16 ms. |
 | Ordinary messages in a callback | 64 KiB, or at a close the 4 MiB that may have waited |
 | A resend | Its connection's credit, and then the shared one |
 | Fills when numbers start again | None: the list is spliced |

@@ -27,4 +27,25 @@ The first patch dropped the list of sweeps from the saved state, and kept its ve
 
 To cancel such an order in `ccr_on_load` looked simplest. But `ccr_on_restore` comes later, and the cancel would take an ExecID that traders may hold. So it waits for the first callback.
 
-The old state does not say who came first. The sessions that waited go by their first message's SendingTime, which is the only evidence, though it is by the traders' clocks. On a real cluster, six bids that came 50 ms apart with SendingTimes in whole seconds still traded out of order.
+The old state does not say who came first.
+
+| Option | Why not |
+|---|---|
+| Rank the sessions by their first message's SendingTime | Built first. Those are the traders' clocks. On a real cluster, six bids that came 50 ms apart with SendingTimes in whole seconds traded out of order. |
+| Reject the orders that waited, all in the first callback | Each session may have 4 MiB waiting, so that callback has no bound. On paper only. |
+| Reject only those, in turns | A new order could trade with one whose cancel had waited. On paper only. |
+| **Reject every order until all that waited is answered** | Chosen. Cancels work meanwhile. The first callback answers 96 KiB, so a short line costs later orders nothing. |
+
+A state of ours must not be treated so. A field that version 6 left 0 tells them apart, and not a new version, so that an operator can still go back.
+
+## A cheap order behind a crowd
+
+A tester found one more wait. A session was held *after* a costly request, until its next turn, and the turns are paid from one credit. With 250 sessions that sent refused fill-or-kill orders, a round took 4 s. A bid that followed its session's order of 3,000 fills was passed by one sent 500 ms later.
+
+Serving each held session from its own credit would let one timer callback do a slice for each of them. So the hold now comes *before* a costly request, and a cheap one is never held. A walk of at most 33 orders tells them apart, and only an overdrawn session needs it.
+
+That closed another hole: a trader that sent each costly order alone, a millisecond apart, was never slowed. All 100 were answered in 100 ms, and now under 20.
+
+## QuickFIX does not hear a Heartbeat beyond a gap
+
+Its `Session::verify` returns at a number that is too high, before it notes the time. Behind the same crowd, QuickFIX with a HeartBtInt of 1 got its Heartbeats, and yet disconnected four times during one resend of 3,000 reports. So each such Heartbeat now takes the resend on by one number, which the milestones find without the search. QuickFIX then stayed.

@@ -1,8 +1,7 @@
 #include "guests/matcher/arrears.h"
 
+#include <algorithm>
 #include <new>
-
-#include "guests/fix/message.h"
 
 namespace ccr::matcher {
 namespace {
@@ -49,15 +48,11 @@ Connection& ArrearsLine::next_turn() {
   return *line_.back().connection;
 }
 
-void ArrearsLine::sort_by_sending_time() {
-  const auto sent_ms = [](const Arrears& arrears) -> int64_t {
-    if (arrears.input.empty()) return 0;
-    const std::string_view input = arrears.input.front();
-    const fix::Frame frame = fix::next_frame(input);
-    if (frame.kind != fix::Frame::kMessage) return 0;
-    return fix::Message(input.substr(0, frame.size), true).timestamp_ms(fix::tag::kSendingTime).value_or(0);
-  };
-  line_.sort([&](const Arrears& one, const Arrears& other) { return sent_ms(one) < sent_ms(other); });
+bool ArrearsLine::has_input_that_lacks_only_a_turn() const {
+  return std::ranges::any_of(line_, [](const Arrears& arrears) {
+    const Session* session = arrears.connection->session;
+    return !arrears.input.empty() && !arrears.resend && session != nullptr && !session->flags.is_withdrawing;
+  });
 }
 
 }  // namespace ccr::matcher

@@ -1,6 +1,6 @@
 // What a connection has waiting behind its own resend or other long work, and the turns that such connections
 // take. All of them together get a fixed amount of work each millisecond. The turns keep no order of arrival,
-// so no connection may be put here for another's work.
+// so no connection may be put here for another's work, nor for a request that costs little.
 #pragma once
 
 #include <list>
@@ -46,7 +46,7 @@ class ArrearsLine {
   void leave(Connection& connection);
   bool empty() const { return line_.empty(); }
   Connection& next_turn();
-  void sort_by_sending_time();  // of the first message that each has waiting
+  bool has_input_that_lacks_only_a_turn() const;  // behind no resend or cancels of its session
 
   Credit credit;
 

@@ -45,6 +45,7 @@ class Matcher {
   void tick(Connection& connection, Outbox& outbox);
   void take_kept_input(Connection& connection);
   void work_off_arrears();
+  void end_catching_up_if_done();
   void settle(Connection& connection);
   void start_timer_if_needed();
 

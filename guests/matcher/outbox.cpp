@@ -39,9 +39,7 @@ void Outbox::add_route(Builder& message, const Session& session, const Route* ro
 }
 
 void Outbox::charge(int64_t work) {
-  if (work <= ArrearsLine::kOrdinaryWork) return;
-  credit_->charge(work, now_ms_);
-  has_charged_ = true;
+  if (work > ArrearsLine::kOrdinaryWork) credit_->charge(work, now_ms_);
 }
 
 void Outbox::start_day(Session& session) const {
@@ -78,9 +76,12 @@ void Outbox::commit(Session& session, char type, Builder& message) {
   transmit(connection, bytes);
 }
 
+// QuickFIX takes nothing beyond a gap for a sign of life, so a resend also goes on by one number.
 void Outbox::send_heartbeat(Session& session) {
+  Connection& connection = *session.connection;
+  if (is_resending(connection)) resend_next(session, *connection.arrears->resend);
   send(session, msg_type::kHeartbeat, [](Builder&) {});
-  if (is_resending(*session.connection)) send_kept_output(*session.connection);
+  if (is_resending(connection)) send_kept_output(connection);
 }
 
 void Outbox::send_fill(Fill& fill) {
@@ -184,14 +185,31 @@ bool Outbox::resend_fills(Session& session, Resend& resend, uint64_t end) {
   for (Fill* fill = seek_fill(session, resend.next); fill != nullptr && fill->sequence < end;
        fill = fill->next) {
     if (!credit_->may_work(now_ms_)) return false;
-    Builder body(msg_type::kExecutionReport, {kCompId, session.name.view()});
-    const Route route = fill->order->route();
-    add_route(body, session, &route);
-    add_fill(body, *fill);
-    resend_event(session, resend,
-                 {{0, 0, fill->sequence, fill->time_ms, msg_type::kExecutionReport}, body.body()});
+    resend_fill(session, resend, *fill);
   }
   return true;
+}
+
+// It needs no credit, and none of the search.
+void Outbox::resend_next(Session& session, Resend& resend) {
+  const uint64_t number = resend.next;
+  if (number > resend.last()) return;
+  const Fill* fill = seek_fill(session, number);
+  if (fill != nullptr && fill->sequence == number) return resend_fill(session, resend, *fill);
+  const History::Position position = seek_event(session, number);
+  const std::optional<History::Event> event = history_.find(position);
+  if (event && event->header.sequence == number) return resend_event(session, resend, *event);
+  if (position != 0 && !event) resend.note_loss(number);
+  fill_gap(session, number, ++resend.next);
+}
+
+void Outbox::resend_fill(Session& session, Resend& resend, const Fill& fill) {
+  Builder body(msg_type::kExecutionReport, {kCompId, session.name.view()});
+  const Route route = fill.order->route();
+  add_route(body, session, &route);
+  add_fill(body, fill);
+  resend_event(session, resend,
+               {{0, 0, fill.sequence, fill.time_ms, msg_type::kExecutionReport}, body.body()});
 }
 
 void Outbox::resend_event(Session& session, Resend& resend, const History::Event& event) {

@@ -19,7 +19,7 @@ class Outbox {
   // to the one that `pay_from` has named.
   void charge(int64_t work);
   void pay_from(Credit& credit) { credit_ = &credit; }
-  bool take_overdraft() { return std::exchange(has_charged_, false) && credit_->is_overdrawn(now_ms_); }
+  bool is_overdrawn() const { return credit_->is_overdrawn(now_ms_); }
 
   // A session that was away at a daily reset starts again when it is next used.
   void bring_up_to_date(Session& session) const {
@@ -80,6 +80,8 @@ class Outbox {
   void commit(Session& session, char type, fix::Builder& message);
   bool resend_step(Session& session, Resend& resend);
   bool resend_fills(Session& session, Resend& resend, uint64_t end);
+  void resend_next(Session& session, Resend& resend);
+  void resend_fill(Session& session, Resend& resend, const Fill& fill);
   void resend_event(Session& session, Resend& resend, const History::Event& event);
   Fill* seek_fill(Session& session, uint64_t sequence);
   History::Position seek_event(const Session& session, uint64_t sequence);
@@ -95,7 +97,6 @@ class Outbox {
   KeptFills& fills_;
   const int64_t now_ms_;
   const uint16_t day_;
-  bool has_charged_ = false;
 };
 
 }  // namespace ccr::matcher

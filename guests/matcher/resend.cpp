@@ -9,7 +9,7 @@ void Resend::search(const History& history) {
   Mark mark{};
   for (size_t step = 0; step < kEventsPerStep && cursor.position != 0; ++step) {
     const std::optional<History::Event> event = history.find(cursor.position);
-    if (!event && cursor.highest_sequence >= first_) last_lost_ = std::min(cursor.highest_sequence, last_);
+    if (!event && cursor.highest_sequence >= first_) note_loss(std::min(cursor.highest_sequence, last_));
     if (!event || event->header.sequence < first_) {
       cursor.position = 0;
       break;
@@ -28,7 +28,7 @@ std::span<const History::Event> Resend::peek(const History& history, Events& roo
   while (found < mark.count) {
     const std::optional<History::Event> event = history.find(mark.position);
     if (!event) {
-      if (mark.highest_sequence >= next) last_lost_ = mark.highest_sequence;
+      if (mark.highest_sequence >= next) note_loss(mark.highest_sequence);
       break;
     }
     room[room.size() - ++found] = *event;

@@ -1,6 +1,7 @@
 // Finds the messages that answer one ResendRequest, a few at a time, so that a long one delays nobody else.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <forward_list>
 #include <span>
@@ -31,6 +32,7 @@ class Resend {
   uint64_t first() const { return first_; }
   uint64_t last() const { return last_; }
   uint64_t last_lost() const { return last_lost_; }  // numbers up to this may have had reports; 0 if none
+  void note_loss(uint64_t sequence) { last_lost_ = std::max(last_lost_, sequence); }
 
   uint64_t next;  // the number that is to be sent next
 

@@ -1,6 +1,7 @@
 // No trader takes the matcher's time or heap from the others. Work shows as answers that wait for the timer.
 #include <fmt/format.h>
 
+#include <deque>
 #include <random>
 
 #include "tests/matcher/venue.h"
@@ -137,6 +138,32 @@ TEST_F(Conduct, AnothersCostlyOrdersMakeNoSessionWait) {
   EXPECT_THAT(other.request("35=D|11=first|55=S1|54=1|38=1|40=2|44=50"), Are("150=0"));
 }
 
+TEST_F(Conduct, ABidAfterItsSessionsCostlyOrderWaitsForNoTurnBehindACrowd) {
+  offer_one_share_at_each_price(9000);
+  std::deque<Trader> crowd;
+  for (int number = 0; number < 20; ++number) {
+    Trader& trader = crowd.emplace_back(venue, "C" + std::to_string(number));
+    trader.log_on("108=0");
+    for (int order = 0; order < 4; ++order) trader.request("35=D|11=whole|55=S1|54=1|38=9000|40=1|59=4");
+  }
+  ASSERT_EQ(count(buy(3000, "40=1"), "150=F"), 3000);
+  EXPECT_THAT(buy(1, "40=2|44=50"), Are("150=0"));
+  venue.run_for(100ms);
+  EXPECT_THAT(other.request("35=D|11=later|55=S1|54=1|38=1|40=2|44=50"), Are("150=0"));
+  maker.request("35=D|11=sell|55=S1|54=2|38=1|40=1");
+  EXPECT_THAT(taker.replies(), Are("150=F|31=50"));
+}
+
+TEST_F(Conduct, CostlyOrdersTakeTurnsThoughEachComesAlone) {
+  offer_one_share_at_each_price(9000);
+  size_t answered = 0;
+  for (int ms = 0; ms < 100; ++ms) {
+    answered += buy(9000, "40=1|59=4").size();
+    venue.run_for(1ms);
+  }
+  EXPECT_LT(answered, 20);
+}
+
 TEST_F(Conduct, ASessionGetsHeartbeatsWhileItWaitsForItsOwnWork) {
   offer_one_share_at_each_price(9000);
   Trader waiter(venue, "WAITER");
@@ -162,6 +189,7 @@ TEST_F(Conduct, ABurstOfLargeOrdersTakesTurns) {
   for (int number = 0; number < kDeep / 1000; ++number) filled += count(buy(1000, "40=1"), "39=2");
   EXPECT_LT(filled, 5);
   expect_another_symbol_to_trade_at_once();
+  venue.upgrade();
   EXPECT_EQ(filled + count(taker.and_the_rest({}), "39=2"), kDeep / 1000);
 }
 

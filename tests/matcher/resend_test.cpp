@@ -100,6 +100,18 @@ TEST_F(LongResend, AnotherSessionsLongOneGetsItsTurns) {
   EXPECT_EQ(at_once + other.replies().size(), 1000);
 }
 
+TEST_F(LongResend, ARequestBehindItNeedsNoFurtherTurn) {
+  for (int order = 0; order < 1000; ++order) other.request(kBuy + std::to_string(order));
+  for (int count = 0; count < 20; ++count) trader.send(kResendAll);
+  Replies replies = other.send(kResendAll);
+  ASSERT_THAT(other.request(kBuy + "next"), Are());
+  for (int ms = 0; ms < 100 && replies.size() < 1000; ++ms) {
+    venue.run_for(1ms);
+    std::ranges::move(other.replies(), std::back_inserter(replies));
+  }
+  EXPECT_THAT(replies.back(), Has("11=next|150=0"));
+}
+
 // Each stall gives the line only three milliseconds of work, as if it were shared by hundreds.
 TEST(SlowResend, ATraderGetsHeartbeatsWhileItsReportsAreSearchedFor) {
   constexpr size_t kOrders = 40'000;
@@ -107,12 +119,30 @@ TEST(SlowResend, ATraderGetsHeartbeatsWhileItsReportsAreSearchedFor) {
   Trader trader(venue, "A");
   trader.log_on("108=1");
   for (size_t order = 0; order < kOrders; ++order) trader.request(kBuy + std::to_string(order));
-  EXPECT_THAT(trader.send("35=2|7=2|16=2"), Are());
-  for (size_t second = 0; second < 4; ++second) {
+  EXPECT_THAT(trader.send("35=2|7=1|16=6"), Are());
+  const std::array in_sequence{"35=4|34=1|36=2", "34=2|43=Y|11=0", "34=3|43=Y|11=1", "34=4|43=Y|11=2"};
+  for (size_t second = 0; second < in_sequence.size(); ++second) {
     venue.stall_for(1s);
-    EXPECT_THAT(trader.replies(), Are("35=0|34=" + std::to_string(kOrders + 2 + second)));
+    EXPECT_THAT(trader.replies(),
+                Are(in_sequence[second], "35=0|34=" + std::to_string(kOrders + 2 + second)));
   }
-  EXPECT_THAT(trader.and_the_rest({}), Are("34=2|43=Y|11=0"));
+  EXPECT_THAT(trader.and_the_rest({}), Are("34=5|43=Y|11=3", "34=6|43=Y|11=4"));
+}
+
+TEST(SlowResend, WhatComesWithAHeartbeatHidesNoFillAndNoLoss) {
+  Venue venue({.history_bytes = 4 << 20});
+  Trader trader(venue, "A");
+  trader.log_on("108=1");
+  trader.request(kSell + "offer");
+  for (size_t order = 0; order < 60'000; ++order) trader.request(kBuy + std::to_string(order));
+  EXPECT_THAT(trader.send("35=2|7=3|16=0"), Are());
+  venue.stall_for(1s);
+  EXPECT_THAT(trader.replies(), Are("35=4|34=3|36=4", "35=0"));
+  venue.stall_for(1s);
+  EXPECT_THAT(trader.replies(), Are("34=4|43=Y|150=F", "35=0"));
+  trader.reconnect();
+  EXPECT_THAT(trader.log_on("108=0|789=60007"),
+              ::testing::Contains(Has("35=B|148=Reports from 3 to 3 are no longer held")));
 }
 
 TEST_F(LongResend, WhatIsOverwrittenMeanwhileIsAnnounced) {

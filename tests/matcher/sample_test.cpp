@@ -1,6 +1,7 @@
 // The states that each version of the matcher saved still load.
 #include <zstd.h>
 
+#include <cstring>
 #include <deque>
 #include <fstream>
 
@@ -38,43 +39,64 @@ class MidSweepSample : public ::testing::Test {
   MidSweepSample() {
     for (int number = 0; number < 6; ++number) bidders.emplace_back(venue, "B" + std::to_string(number));
     const std::string packed = read_sample("matcher-v6/mid-sweep.zst");
-    std::string state(ZSTD_getFrameContentSize(packed.data(), packed.size()), '\0');
+    state.resize(ZSTD_getFrameContentSize(packed.data(), packed.size()));
     EXPECT_EQ(ZSTD_decompress(state.data(), state.size(), packed.data(), packed.size()), state.size());
     runtime.now_ns += std::chrono::nanoseconds(10ms).count();
     venue.load(state);
     maker.next_sequence = 9002;
   }
 
-  void expect_the_rest_canceled_and_the_bids_in_their_order() {
+  void expect_the_rest_canceled_and_the_bids_rejected() {
     Trader late(venue, "LATE");
     late.log_on();
     EXPECT_THAT(late.request("35=D|11=bid|55=S1|54=1|38=1|40=2|44=50"), Are("150=0"));
     EXPECT_THAT(
         taker.replies(),
         Are("11=sweep|150=4|14=8192|58=An order can trade with at most 8192 orders: send the rest again",
-            "11=bid|150=0"));
-    for (Trader& bidder : bidders) EXPECT_THAT(bidder.replies(), Are("150=0"));
-    for (Trader* next :
-         {&bidders[3], &bidders[0], &bidders[5], &bidders[1], &bidders[4], &bidders[2], &taker, &late}) {
-      EXPECT_THAT(maker.request("35=D|11=sell|55=S1|54=2|38=1|40=1"), Are("150=0", "31=50"));
-      EXPECT_THAT(next->replies(), Are("11=bid|150=F"));
-    }
+            kRejected));
+    for (Trader& bidder : bidders) EXPECT_THAT(bidder.replies(), Are(kRejected));
+    EXPECT_THAT(maker.request("35=D|11=sell|55=S1|54=2|38=9|40=1"), Are("150=0", "31=50", "150=4|14=1"));
     EXPECT_THAT(late.request("35=D|11=all|55=S1|54=1|38=9000|40=1").back(), Has("150=4|14=808"));
   }
 
+  // Loads the state again, with more behind B3's bid.
+  void load_with_backlog(const std::string& backlog) {
+    const size_t input = state.rfind("8=FIX", state.rfind("49=B3"));
+    uint32_t size = 0;
+    std::memcpy(&size, &state[input - sizeof size], sizeof size);
+    state.insert(input + size, backlog);
+    size += backlog.size();
+    std::memcpy(&state[input - sizeof size], &size, sizeof size);
+    venue.load(state);
+  }
+
+  const std::string kRejected = "11=bid|150=8|58=The matcher is catching up after an upgrade: send it again";
   Venue venue{{.history_bytes = 64 << 10}};
   Trader maker{venue, "MAKER"};
   Trader taker{venue, "TAKER"};
   std::deque<Trader> bidders;
+  std::string state;
 };
 
-TEST_F(MidSweepSample, ItsRestIsCanceledAndThoseThatWaitedGoFirst) {
-  expect_the_rest_canceled_and_the_bids_in_their_order();
+TEST_F(MidSweepSample, ItsRestIsCanceledAndTheBidsThatWaitedAreRejected) {
+  expect_the_rest_canceled_and_the_bids_rejected();
 }
 
 TEST_F(MidSweepSample, ItMayBeSavedAgainBeforeAnyCallback) {
   venue.upgrade();
-  expect_the_rest_canceled_and_the_bids_in_their_order();
+  expect_the_rest_canceled_and_the_bids_rejected();
+}
+
+TEST_F(MidSweepSample, NoOrderPassesRequestsThatTheFirstCallbackDoesNotReach) {
+  std::string backlog;
+  bidders[3].next_sequence = 3;
+  for (int number = 0; number < 5000; ++number) backlog += bidders[3].encode("35=H|11=bid|55=S1|54=1");
+  load_with_backlog(backlog);
+  EXPECT_THAT(maker.request("35=D|11=bid|55=S1|54=1|38=1|40=2|44=50"), Are(kRejected));
+  venue.run_for(300ms);
+  EXPECT_EQ(bidders[3].replies().size(), 5001);
+  EXPECT_THAT(bidders[2].replies(), Are(kRejected));
+  EXPECT_THAT(maker.request("35=D|11=bid|55=S1|54=1|38=1|40=2|44=50"), Are("150=0"));
 }
 
 TEST_F(MidSweepSample, AfterARestoreTheCancelHasANewIdAndItsOwnerGetsANews) {
@@ -82,7 +104,7 @@ TEST_F(MidSweepSample, AfterARestoreTheCancelHasANewIdAndItsOwnerGetsANews) {
   taker.reconnect();
   taker.next_sequence = 1;
   EXPECT_THAT(taker.log_on("108=0|141=Y"), ::testing::Contains(Has("35=B")));
-  EXPECT_EQ(bidders[3].replies().at(0).at(17), std::to_string(runtime.now_ns + 2));
+  for (Trader& bidder : bidders) EXPECT_GE(std::stoull(bidder.replies().at(0).at(17)), runtime.now_ns + 2);
 }
 
 }  // namespace

@@ -42,11 +42,20 @@ void churn() {
   }
 }
 
+// Aborts at what an earlier program has left there.
+void* take_zeros(size_t size) {
+  auto* const memory = static_cast<char*>(std::calloc(size, 1));
+  for (size_t offset = 0; memory != nullptr && offset < size; offset += 4096) {
+    if (static_cast<volatile char*>(memory)[offset] != 0) std::abort();
+  }
+  return memory;
+}
+
 // Takes all of the heap, for good. Returns its size in MiB.
 uint64_t fill() {
   uint64_t bytes = 0;
   for (size_t size = 1 << 20; size >= 4096; size /= 2) {
-    while (void* memory = std::malloc(size)) {
+    while (void* memory = take_zeros(size)) {
       last_filled = memory;
       bytes += size;
     }
@@ -101,7 +110,7 @@ void ccr_on_load_roots(int /*argc*/, char** argv) {
   if (label == "write") state->count = 0;
   if (label == "free") std::free(state);
   if (label == "scratch") {
-    void* volatile memory = std::malloc(kScratchBytes);
+    void* volatile memory = take_zeros(kScratchBytes);
     std::memset(memory, 's', kScratchBytes);
     std::free(memory);
   }

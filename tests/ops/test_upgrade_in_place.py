@@ -52,6 +52,8 @@ def test_a_full_heap_stays_through_upgrades(scope, cluster):
     for _ in range(3):
         assert STAYS in ccr(cluster, "upgrade", "w", "--", FIRST, "scratch")
         assert [client.ask("fill"), client.ask("damage")] == ["scratch 0", "scratch 0"]
+    assert STAYS in ccr(cluster, "resize", "w", "--memory", "264MiB")
+    assert int(client.ask("fill").split()[1]) >= 6
     cluster.control.verify("w")
 
 
