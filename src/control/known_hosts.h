@@ -1,7 +1,7 @@
 // The link on which a host tells which hosts it has ever known, by name. Any thread may call, and it blocks.
 //
-// The hello is {"purpose": "known hosts", "to": 0}. The one request is JSON with the lists "add" and
-// "forget", and the answer is the list after those changes.
+// The hello is {"purpose": "known hosts", "to": 0}. The one request is JSON with the list "add", and the
+// answer is the host's list with those added. No name ever leaves it.
 #pragma once
 
 #include <set>
@@ -16,6 +16,6 @@ using HostNames = std::set<std::string>;
 
 // A host of 0.5.0 knows none.
 Result<HostNames> ask_known_hosts(const net::Security& security, const std::string& address,
-                                  const HostNames& add = {}, const HostNames& forget = {});
+                                  const HostNames& add = {});
 
 }  // namespace ccr::control

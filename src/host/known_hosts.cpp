@@ -35,16 +35,16 @@ Chores::Chore KnownHosts::start() {
           .is_wanted = [this] { return !(has_met_ && is_saved_) && Clock::now() >= next_try_; }};
 }
 
-HostNames KnownHosts::change(const HostNames& add, const HostNames& forget) {
+HostNames KnownHosts::add(const HostNames& more) {
   const std::scoped_lock lock(mutex_);
-  const HostNames before = names_;
-  names_.insert(add.begin(), add.end());
-  std::erase_if(names_, [&](const std::string& name) { return forget.contains(name); });
-  if (names_ != before) is_saved_ = false;
+  const size_t before = names_.size();
+  names_.insert(more.begin(), more.end());
+  if (names_.size() != before) is_saved_ = false;
   return names_;
 }
 
-// It reads the list only once it is on it. So of two hosts that start together, one sees the other.
+// It reads the list only once it is on it. So of two hosts that start together, one sees the other. It
+// introduces itself at every start, since hosts before 0.6.0 may have been told to forget it.
 Result<> KnownHosts::meet_listed_hosts(const std::stop_token& stop) {
   const std::string& self = services_.options.name;
   std::vector<directory::HostInfo> others = CCR_TRY(services_.directory.hosts());
@@ -52,20 +52,20 @@ Result<> KnownHosts::meet_listed_hosts(const std::stop_token& stop) {
     return fail("it is not listed yet");
   HostNames listed;
   for (const directory::HostInfo& host : others) listed.insert(host.name);
-  if (change(listed).contains(self)) return {};
+  add(listed);
   std::ranges::shuffle(others, std::mt19937_64(random_id()));
   others.resize(std::min(others.size(), kMostIntroductions));
   for (const directory::HostInfo& host : others) {
     if (stop.stop_requested()) return fail("interrupted");
     CCR_TRY(control::ask_known_hosts(services_.security, host.address, {self}));
   }
-  change({self});
+  add({self});
   return {};
 }
 
 Result<> KnownHosts::save() {
   if (is_saved_.exchange(true)) return {};
-  const std::string text = fmt::format("{}\n", fmt::join(change({}), "\n"));
+  const std::string text = fmt::format("{}\n", fmt::join(add({}), "\n"));
   Result<> saved = replace_file(services_.data / kFileName, as_bytes(text));
   if (!saved) is_saved_ = false;
   return saved;
@@ -73,10 +73,8 @@ Result<> KnownHosts::save() {
 
 void KnownHosts::serve(net::BlockingLink& link) {
   std::ignore = link.receive_json().and_then([&](const Json& request) {
-    return reading_json("the request", [&] {
-      return link.send_json(
-          change(request.at("add").get<HostNames>(), request.at("forget").get<HostNames>()));
-    });
+    return reading_json("the request",
+                        [&] { return link.send_json(add(request.at("add").get<HostNames>())); });
   });
 }
 

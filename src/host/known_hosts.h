@@ -23,13 +23,13 @@ class KnownHosts {
   void serve(net::BlockingLink& link);
 
  private:
-  control::HostNames change(const control::HostNames& add, const control::HostNames& forget = {});
+  control::HostNames add(const control::HostNames& more);  // returns them all
   Result<> meet_listed_hosts(const std::stop_token& stop);
   Result<> save();
 
   Services& services_;
   std::mutex mutex_;
-  control::HostNames names_;  // with its own, once others know that
+  control::HostNames names_;
   std::atomic<bool> is_saved_ = true;
 
   // The chore's own.

@@ -26,4 +26,8 @@ def test_create_waits_for_every_host_that_is_remembered(start_cluster):
     guest = "--", program(cluster.binaries, "ccr-kv")
     assert f"absent: {', '.join(sorted(late))}." in failing(cluster, *create, *guest)
     run(cluster.control.command(*create, "--forget-absent-hosts", *guest))
-    wait_for("them to forget", lambda: all_remember(present), 60)
+
+    # Bug 1276: the flag holds for one etcd, so the next loss misses them again.
+    restart_all(cluster, late=late)
+    create = "create", "next", "--memory=64MiB", "--port=9001"
+    assert f"absent: {', '.join(sorted(late))}." in failing(cluster, *create, *guest)
