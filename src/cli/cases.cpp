@@ -110,6 +110,9 @@ Case make_case(const Cluster& cluster, const protocol::Spec& spec, const Lookup*
       if (belongs_to(copy, evidence.stored.value_or(protocol::Record{spec})))
         found.unusable.emplace_back(address, copy);
     }
+    for (const auto& [path, piece] : report->stopgap_files) {
+      if (piece.workload == spec.id) found.log_pieces.push_back({address, path, piece.last});
+    }
   }
   if (evidence.is_empty()) return found;
   const protocol::Record last = find_last_record(evidence).record;

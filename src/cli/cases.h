@@ -15,6 +15,12 @@ struct Case {
   std::string unreached;  // if not empty, a host of its record is running, but does not answer this command
   std::string withheld;  // if not empty, why some other running host may hold more of it than it has reported
   std::vector<std::string> reading_logs;  // the addresses of those that have yet to list their stopgap logs
+  struct LogPiece {
+    std::string address;  // of its host
+    std::string path;
+    protocol::Mark last;
+  };
+  std::vector<LogPiece> log_pieces{};  // what each file of its stopgap logs has
 
   std::string describe() const;  // tells it from a namesake
 };

@@ -251,8 +251,8 @@ class RecoverCommand : public ClusterCommand {
     const Recovery& plan = planned->recovery;
     if (plan.kind == Recovery::Kind::kNotNeeded) {
       CCR_TRY(outwait_vetting(cluster, found, plan.parent));
-      const directory::Outlook all_term{generation_of(plan.parent), {plan.parent.term, UINT64_MAX}, true};
-      if (dry_run_ && force_) CCR_TRY(write_dry_run(*cluster.directory, found.spec.id, all_term));
+      const directory::Outlook safe{generation_of(plan.parent), true};
+      if (dry_run_ && force_) CCR_TRY(write_dry_run(*cluster.directory, found.spec.id, safe));
       const control::CopyReport* primary = found.evidence.find_copy(plan.parent.primary.id);
       if (primary != nullptr && primary->primary && primary->primary->ended) {
         say("{} needs no recovery, but {}", name, primary->primary->reason);
@@ -265,8 +265,8 @@ class RecoverCommand : public ClusterCommand {
         found.evidence.is_running(plan.parent, control::State::kUnprotected))
       return fail("{}; it still serves, so --force resets its clients only if you name it", plan.doubt);
     if (!plan.parent.has_notaries()) CCR_TRY(check_room_to_open(cluster, plan.record));
-    const directory::Outlook outlook{generation_of(plan.parent), found.evidence.last_note(plan.parent),
-                                     plan.kind != Recovery::Kind::kForced, plan.reach};
+    const directory::Outlook outlook{generation_of(plan.parent), plan.kind != Recovery::Kind::kForced,
+                                     plan.reach};
     CCR_TRY(hold_to_earlier_plans(cluster, found.spec.id, outlook, describe(plan)));
     if (plan.kind == Recovery::Kind::kForced) warn_of_force(*planned);
     if (!dry_run_) {

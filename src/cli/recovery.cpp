@@ -198,13 +198,19 @@ std::string compare_with_notes(const Evidence& evidence, const LastRecord& last,
                      fmt::join(last.awaited, ", "));
 }
 
+// One whose log ends before its fill did was never a whole copy of anything, and cannot be mended.
+bool has_failed_beyond(const CopyReport& other, const CopyReport& copy) {
+  return !other.complete && !other.complete_at && !other.follows && !other.problem.empty() &&
+         other.whole > mark_of(copy);
+}
+
 std::string describe_loss(const Evidence& evidence, const LastRecord& last, const CopyReport& copy) {
   std::set<std::string> further;
   for (const protocol::Stretch& log : evidence.stopgaps) {
     if (log.last > mark_of(copy)) further.insert("the stopgap log at " + log.address);
   }
   for (const CopyReport& other : evidence.copies) {
-    if (!other.complete && !other.follows && !other.problem.empty() && other.whole > mark_of(copy))
+    if (has_failed_beyond(other, copy))
       further.insert(fmt::format("the copy on {} ({})", other.member.host, other.problem));
   }
   std::string text = compare_with_notes(evidence, last, copy);
@@ -372,8 +378,15 @@ Result<Recovery> plan_recovery(const Evidence& evidence, bool force, const std::
   }
   Record record = forced_record(evidence, last.record, *source);
   record.outdone = find_outdone(chosen, last.record, *source);
-  return Recovery{Recovery::Kind::kForced, std::move(record), last.record, origin, doubt, loss,
-                  mark_of(source->end())};
+  const auto is_further = [&](const CopyReport& other) { return has_failed_beyond(other, source->end()); };
+  return Recovery{Recovery::Kind::kForced,
+                  std::move(record),
+                  last.record,
+                  origin,
+                  doubt,
+                  loss,
+                  mark_of(source->end()),
+                  std::ranges::any_of(evidence.copies, is_further)};
 }
 
 Result<Record> find_safe_record(const Evidence& evidence) {

@@ -22,6 +22,7 @@ struct Recovery {
   std::string doubt{};     // why it had to be forced
   std::string loss{};      // and what that may cost
   protocol::Mark reach{};  // of the copy that force takes
+  bool passes_over_a_copy = false;  // one that has failed, and goes further
 };
 
 // With `force` it is still not kForced wherever that is possible. The evidence must not be empty. Where its

@@ -98,6 +98,37 @@ Result<> await_stopgap_lists(const Cluster& cluster, const Case& found) {
   return tl::unexpected(Error{"a host was still reading its stopgap logs; try again", ESTALE});
 }
 
+// The operator gives a log up by moving its files, since the best copy may be in its host's memory. But not a
+// file of which force takes a part, as up to some damage: that would lose more.
+Result<> check_nothing_is_passed_over(const Case& found, const Recovery& plan) {
+  Mark unaided = plan.reach;
+  for (const auto& [witness, end] : found.evidence.extended_from) {
+    if (plan.record.names(witness)) unaided = end;
+  }
+  const auto is_taken = [&](const Case::LogPiece& piece) {
+    return std::ranges::any_of(found.log_pieces, [&](const Case::LogPiece& other) {
+      return other.address == piece.address && other.path == piece.path && other.last > unaided &&
+             other.last <= plan.reach;
+    });
+  };
+  std::map<std::string, std::set<std::string>> files;
+  for (const Case::LogPiece& piece : found.log_pieces) {
+    if (piece.last > plan.reach && !is_taken(piece)) files[piece.address].insert(piece.path);
+  }
+  for (const protocol::Stretch& log : found.evidence.stopgaps) {
+    if (log.last > plan.reach && std::ranges::count(found.log_pieces, log.address, &Case::LogPiece::address) == 0)
+      files[log.address].insert("in the folder `stopgaps`, and its host must restart");  // before 0.6.0
+  }
+  if (files.empty() && !plan.passes_over_a_copy) return {};
+  std::string listed;
+  for (const auto& [address, paths] : files)
+    listed += fmt::format("; at {} that is {}", address, fmt::join(paths, " "));
+  return fail(
+      "force would go on from {}: {}. Mend such a copy, and find a witness that such a log joins. To give "
+      "their replies up, stop the copy's host, and move the log away{}",
+      plan.source, plan.loss, listed);
+}
+
 }  // namespace
 
 Result<Repairs> rehearse_repairs(const Cluster& cluster, Case& found, bool force) {
@@ -140,6 +171,7 @@ Result<Plan> make_plan(const Cluster& cluster, Case& found, bool force, const st
     }
   }
   if (!best) return fail("{}{}", best.error().message, repairs.findings);
+  if (best->kind == Recovery::Kind::kForced) CCR_TRY(check_nothing_is_passed_over(found, *best));
   best->doubt = (first ? first->doubt : first.error().message) + repairs.findings;
   repairs.extensions = needed_extensions(found.evidence, *best, std::move(repairs.extensions));
   std::erase_if(repairs.salvages,

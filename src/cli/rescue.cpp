@@ -78,9 +78,8 @@ Result<> rescue(const Cluster& cluster, Case found, const Rescue& wish) {
   const protocol::Record last = find_last_record(evidence).record;
   const protocol::Mark reach = mark_of(*evidence.find_copy(best.member.id));
   const bool is_safe = reach >= evidence.last_note(last) && plan_recovery(evidence, false);
-  CCR_TRY(wish.approve(
-      {generation_of(last), evidence.last_note(last), is_safe, is_safe ? protocol::Mark() : reach},
-      "started " + origin));
+  CCR_TRY(
+      wish.approve({generation_of(last), is_safe, is_safe ? protocol::Mark() : reach}, "started " + origin));
   if (wish.is_dry_run) {
     say("{} would start {}", name, origin);
     return {};

@@ -193,8 +193,9 @@ struct HostReport {
   std::vector<protocol::Record> last_records{};  // that its primaries and standbys knew before they ended
   std::vector<OldNote> old_notes{};
   std::vector<protocol::Stretch> stopgaps{};
-  bool is_reading_stopgaps = false;                // so that list is not whole yet
-  std::vector<std::string> unreadable_stopgaps{};  // why, for each such file
+  bool is_reading_stopgaps = false;                                        // so that list is not whole yet
+  std::vector<std::string> unreadable_stopgaps{};                          // why, for each such file
+  std::vector<std::pair<std::string, protocol::Stretch>> stopgap_files{};  // the pieces of `stopgaps`
   Cores cores{};
   bool can_fence = false;        // 0.5.0 cannot, as a notary or for a copy
   bool doubts_restarts = false;  // as copy::RestartDoubts does. No host that calls itself 0.5.0 does

@@ -11,7 +11,7 @@ constexpr std::chrono::seconds kLife = 24h;
 
 }  // namespace
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outlook, generation, noted, is_safe, reach)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outlook, generation, is_safe, reach)
 
 Result<> write_dry_run(Directory& directory, protocol::WorkloadId workload, const Outlook& outlook) {
   const int64_t lease = static_cast<int64_t>(random_id() >> 2) + 1;

@@ -19,6 +19,7 @@ Chores::Chore stopgap_care(Services& services, Copies& copies) {
             for (const Time began = Clock::now(); services.stopgaps.read_next(began);) {
               if (stop.stop_requested()) return;
             }
+            services.stopgaps.look_for_moved_files();
             keep_blanks(services, copies);
           }};
 }
@@ -31,6 +32,13 @@ void report_stopgaps(Services& services, control::HostReport& report) {
       report.unreadable_stopgaps.push_back(fmt::format("{} ({})", file.path.string(), file.problem->message));
   }
   report.stopgaps = services.stopgaps.list();
+  const auto is_listed = [&](const std::pair<Path, protocol::Stretch>& piece) {
+    return std::ranges::any_of(report.stopgaps, [&](const protocol::Stretch& one) {
+      return one.workload == piece.second.workload && one.has(piece.second.last);
+    });
+  };
+  for (const auto& [workload, name] : services.stopgaps.workloads())
+    std::ranges::copy_if(services.stopgaps.pieces(workload), std::back_inserter(report.stopgap_files), is_listed);
 }
 
 std::vector<control::UnusableCopy> unusable_stopgaps(Services& services) {

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include "base/hash.h"
 #include "witness/direct_file.h"
@@ -165,11 +166,25 @@ Result<> Stopgaps::append(const StopgapBatch& batch) {
   return written.map([](uint64_t) {});
 }
 
+void Stopgaps::look_for_moved_files() {
+  std::map<uint64_t, bool> is_away;
+  std::unique_lock lock(mutex_);
+  for (const File& file : files_) {
+    if (!file.stretches.empty()) is_away[file.id] = false;
+  }
+  lock.unlock();
+  for (auto& [id, away] : is_away) away = ::access(path_of(id).c_str(), F_OK) != 0 && errno == ENOENT;
+  lock.lock();
+  for (File& file : files_) file.is_away = is_away[file.id];
+}
+
 std::vector<Stretch> Stopgaps::list() {
   std::vector<Stretch> pieces;
   {
     const std::scoped_lock lock(mutex_);
-    for (const File& file : files_) pieces.insert(pieces.end(), file.stretches.begin(), file.stretches.end());
+    for (const File& file : files_) {
+      if (!file.is_away) pieces.insert(pieces.end(), file.stretches.begin(), file.stretches.end());
+    }
   }
   std::ranges::sort(pieces, {},
                     [](const Stretch& one) { return std::tuple(one.workload, one.generation, one.last); });

@@ -32,6 +32,8 @@ class Stopgaps {
   // So that a log's first write creates no file.
   Result<> keep_blanks(size_t count);
 
+  // An operator gives a log up by moving it away. It is left out of list() until it is back.
+  void look_for_moved_files();
   std::vector<protocol::Stretch> list();
   std::map<protocol::WorkloadId, std::string> workloads();  // with their names
   // In order. It may be a part of one that was listed. If a file no longer has what was listed, this fails
@@ -50,6 +52,7 @@ class Stopgaps {
     uint64_t end = 0;
     bool can_grow = true;
     bool is_busy = false;
+    bool is_away = false;
     std::string name{};                          // of its one workload
     std::vector<protocol::Stretch> stretches{};  // none in a blank
 

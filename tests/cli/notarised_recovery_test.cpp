@@ -212,6 +212,9 @@ TEST_F(NotarisedRecovery, Bug1201ForceNamesTheLaterEntriesThatItCannotTake) {
   hear("pswxy", record);
   evidence.stopgaps = {{.after = {4, 110}, .last = {4, 120}, .address = "s"}};
   EXPECT_THAT(plan(true).loss, HasSubstr("of the copy on w (its disk is full) and the stopgap log at s,"));
+  EXPECT_TRUE(plan(true).passes_over_a_copy);
+  failed.complete_at = 140;
+  EXPECT_FALSE(plan(true).passes_over_a_copy);
 }
 
 TEST_F(NotarisedRecovery, Bug1202ASecondForceJudgesCopiesAndLogsByTheirEntries) {

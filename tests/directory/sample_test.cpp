@@ -99,16 +99,20 @@ TEST_F(EtcdSample, TheAdditionsOpenWhole) {
   EXPECT_FALSE(must(with_secret("the secret of another cluster")->is_deleted_with_secret(kGone.spec.id)));
 }
 
-TEST_F(EtcdSample, ADryRunBindsOnlyUntilItsWorkloadGoesOn) {
+TEST_F(EtcdSample, ADryRunBindsUntilAForcedRecovery) {
+  using directory::Outlook;
   load("etcd-v2-dry-run");
-  const directory::Outlook shown = must(read_dry_run(directory_, 1));
-  EXPECT_EQ(shown, (directory::Outlook{3, {4, 90}, false, {4, 70}}));
-  EXPECT_TRUE((directory::Outlook{3, {4, 80}, false, {4, 69}}).is_worse_than(shown));
-  EXPECT_TRUE((directory::Outlook{3, {4, 91}, false, {4, 69}}).is_worse_than(shown)) << "bug 1209";
-  EXPECT_FALSE((directory::Outlook{4, {}, false, {4, 69}}).is_worse_than(shown));
-  const directory::Outlook safe{3, {4, 90}, true};
-  EXPECT_TRUE((directory::Outlook{3, {4, 95}, false, {4, 90}}).is_worse_than(safe));
-  EXPECT_FALSE((directory::Outlook{3, {4, 95}, false, {4, 91}}).is_worse_than(safe));
+  const Outlook shown = must(read_dry_run(directory_, 1));
+  EXPECT_EQ(shown, (Outlook{3, false, {4, 70}}));
+  EXPECT_TRUE((Outlook{3, false, {4, 69}}).is_worse_than(shown));
+  EXPECT_FALSE((Outlook{3, false, {4, 70}}).is_worse_than(shown));
+  EXPECT_FALSE((Outlook{3, true}).is_worse_than(shown));
+  EXPECT_FALSE((Outlook{4, false, {4, 69}}).is_worse_than(shown));
+
+  must(write_dry_run(directory_, 1, {3, true}));
+  const Outlook safe = must(read_dry_run(directory_, 1));
+  EXPECT_TRUE((Outlook{3, false, {9, 1000}}).is_worse_than(safe)) << "bug 1209";
+  EXPECT_FALSE((Outlook{3, true}).is_worse_than(safe));
 }
 
 TEST_F(EtcdSample, AnAncestorIsStillKnownByItsDigest) {

@@ -6,11 +6,12 @@ import shutil
 import time
 
 import pytest
+from fault_run.cluster import succeeds
 from fault_run.damage import copy_live, flip
 from fault_run.trial import PRIMARY, STANDBY, WITNESS
 from harness.processes import run
 from harness.scope import Failure, wait_for
-from test_keeping import Counter
+from test_keeping import PATIENCE, Counter
 from test_restores import kill_guests
 
 MAGIC = b"ccwG"
@@ -105,6 +106,32 @@ def test_force_lays_the_log_on_the_only_witness_that_is_left(start_cluster, tmp_
     cause = "rolled back" if fault == "old" else str(home)
     store.wait_for("the cause", lambda row: cause in row["reason"])
     recover(cluster, "kv", "--force", "--yes")
+    store.count()
+
+
+def test_force_refuses_until_a_log_that_joins_no_copy_is_moved_away(start_cluster, tmp_path):
+    """Bug 1201."""
+    cluster = start_cluster(hosts=3, flags={STANDBY: ["--disk=1MiB"]})
+    store = Counter(cluster)
+    home = store.folder_on(PRIMARY)
+    old, told = copy_live(home, tmp_path / "old"), store.told
+    store.count(20)
+    cluster.kill(WITNESS)
+    store.count(20)
+    cluster.cut_power(PRIMARY, STANDBY)
+    cluster.processes[PRIMARY].kill()
+    cluster.wipe(WITNESS)
+    shutil.rmtree(home)
+    shutil.copytree(old, home)
+    cluster.repair()
+    cluster.control.wait_for_nodes(5, 2)
+    store.wait_for("the cause", lambda row: "rolled back" in row["reason"])
+    (log,) = stopgap_files(cluster, STANDBY)
+    with pytest.raises(Failure, match=f"move the log away; at {cluster.address(STANDBY)}:.* that is {log}"):
+        recover(cluster, "kv", "--force", "--yes")
+    shutil.move(log, tmp_path)
+    wait_for("force to go on", lambda: succeeds(recover, cluster, "kv", "--force", "--yes"), PATIENCE)
+    store.told = told
     store.count()
 
 

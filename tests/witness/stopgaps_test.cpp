@@ -67,6 +67,18 @@ class StopgapLogs : public StoreTest {
   protocol::Log log_;
 };
 
+TEST_F(StopgapLogs, OneThatIsMovedAwayIsNotListedUntilItIsBack) {
+  Stopgaps logs(directory_);
+  write_three_batches(logs);
+  const Path path = logs.pieces(kBook).at(0).first;
+  std::filesystem::rename(path, directory_ / "away");
+  logs.look_for_moved_files();
+  EXPECT_THAT(logs.list(), IsEmpty());
+  std::filesystem::rename(directory_ / "away", path);
+  logs.look_for_moved_files();
+  expect_three_batches(logs);
+}
+
 TEST_F(StopgapLogs, GiveBackWhatWasWrittenAlsoAfterARestart) {
   Stopgaps logs(directory_);
   write_three_batches(logs);
