@@ -21,6 +21,7 @@
 #include "cli/notary_checks.h"
 #include "cli/survey.h"
 #include "cli/terminal.h"
+#include "directory/disk_map.h"
 #include "witness/direct_file.h"
 
 namespace ccr::cli {

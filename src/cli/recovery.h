@@ -18,10 +18,10 @@ struct Recovery {
   // The last record. If it has notaries, then unless forced it must first be in etcd, and proven the latest.
   // If not, `record` still needs its first, who also seal it.
   protocol::Record parent;
-  std::string source{};    // the copies that it goes on from
-  std::string doubt{};     // why it had to be forced
-  std::string loss{};      // and what that may cost
-  protocol::Mark reach{};  // of the copy that force takes
+  std::string source{};             // the copies that it goes on from
+  std::string doubt{};              // why it had to be forced
+  std::string loss{};               // and what that may cost
+  protocol::Mark reach{};           // of the copy that force takes
   bool passes_over_a_copy = false;  // one that has failed, and goes further
 };
 

@@ -116,7 +116,8 @@ Result<> check_nothing_is_passed_over(const Case& found, const Recovery& plan) {
     if (piece.last > plan.reach && !is_taken(piece)) files[piece.address].insert(piece.path);
   }
   for (const protocol::Stretch& log : found.evidence.stopgaps) {
-    if (log.last > plan.reach && std::ranges::count(found.log_pieces, log.address, &Case::LogPiece::address) == 0)
+    if (log.last > plan.reach &&
+        std::ranges::count(found.log_pieces, log.address, &Case::LogPiece::address) == 0)
       files[log.address].insert("in the folder `stopgaps`, and its host must restart");  // before 0.6.0
   }
   if (files.empty() && !plan.passes_over_a_copy) return {};

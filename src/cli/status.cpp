@@ -8,6 +8,7 @@
 #include "cli/queries.h"
 #include "cli/status_view.h"
 #include "cli/terminal.h"
+#include "directory/disk_map.h"
 #include "notary/cluster_version.h"
 
 namespace ccr::cli {

@@ -185,6 +185,8 @@ void Copy::look_at_disks(Time now) {
   const uint64_t listings = roster.listings();
   if (std::exchange(listings_seen_, listings) == listings && now < next_look_at_disks_) return;
   next_look_at_disks_ = now + 500ms;
+  // A witness's host needs to know only that there is another disk, to tell whoever restores from it.
+  if (memory_ == nullptr && roster.disk_variety() == directory::DiskVariety::kDisks) return;
   shared_disks_ = roster.shared_disks(node_->record());
 }
 
@@ -192,7 +194,7 @@ void Copy::look_at_disks(Time now) {
 Time Copy::step(Time now) {
   claimed_ &= node_->record().handed_over.empty();
   if (node_->primary() != nullptr) node_->primary()->set_claimed(claimed_);
-  if (memory_ != nullptr) look_at_disks(now);
+  look_at_disks(now);
   if (protocol::Replica* replica = node_->replica()) {
     if (disk_ != nullptr) disk_->set_replaceable(replica->is_following(now));
     if (replica->is_following(now)) restore_obstacle_.clear();

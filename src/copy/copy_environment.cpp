@@ -3,6 +3,7 @@
 
 #include "control/placement.h"
 #include "copy/copy.h"
+#include "notary/roster.h"
 #include "peers/pulses.h"
 #include "protocol/record/current_spec.h"
 
@@ -103,10 +104,16 @@ void Copy::place(const protocol::HostWish& wish) {
         if (candidate) await_old_image(services, *candidate, refined);
         const Bytes program = CCR_TRY(services.keeper.load_program(need.spec));
         const std::stop_token stop = services.workers.stop_token();
-        return here ? control::place_beside(self, services.security,
-                                            control::need_of_disk(need.spec, {}, *need.any_disk_with),
-                                            program, stop)
-                    : control::place(services.directory, services.security, refined, program, stop);
+        if (here) {
+          return control::place_beside(self, services.security,
+                                       control::need_of_disk(need.spec, {}, *need.any_disk_with), program,
+                                       stop);
+        }
+        protocol::Member placed =
+            CCR_TRY(control::place(services.directory, services.security, refined, program, stop));
+        // Before a fill on a disk that will not count. The swap asks again.
+        std::ignore = services.notaries.roster().refresh_for({.primary = placed});
+        return placed;
       },
       [this, number = ++placements_](const Result<protocol::Member>& member) {
         if (!member) services_.repair_turns.end(member_.id);

@@ -26,8 +26,17 @@ void Copy::lookup() {
   });
 }
 
+// A witness counts from the swap that names it, or its restart. So its disk must be known by then (W6).
 void Copy::swap(const protocol::Record& record, int64_t expected_revision) {
-  ask_etcd([&directory = services_.directory, record, expected_revision] {
+  const auto is_news = [known = node_->record().members()](const protocol::Member& witness) {
+    return std::ranges::count(known, witness) == 0;
+  };
+  notary::Roster& roster = services_.notaries.roster();
+  const bool has_news = record.primary.id == member_.id &&
+                        (roster.listings() == 0 || std::ranges::any_of(record.witnesses(), is_news));
+  ask_etcd([&directory = services_.directory, &roster, has_news, record,
+            expected_revision]() -> Result<protocol::Lookup> {
+    if (has_news) CCR_TRY(roster.refresh_for(record));
     return directory.swap(record, expected_revision);
   });
 }

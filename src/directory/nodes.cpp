@@ -24,16 +24,23 @@ uint64_t HostInfo::copies(Role role) const {
   return role == Role::kPrimary ? primaries : role == Role::kStandby ? standbys : witnesses;
 }
 
-protocol::SharedDisks shared_disks(const std::vector<HostInfo>& hosts) {
-  std::map<std::string, protocol::SharedDisks::Group> by_device;
-  for (const HostInfo& host : hosts) {
-    if (!host.roles.empty() && !host.device.empty()) by_device[host.device].insert(host.name);
-  }
-  protocol::SharedDisks shared{.has_another = by_device.size() > 1};
-  for (auto& [device, names] : by_device) {
-    if (names.size() > 1) shared.groups.push_back(std::move(names));
-  }
-  return shared;
+std::set<std::string> HostInfo::devices(DiskVariety variety) const {
+  std::set<std::string> all(lower_devices.begin(), lower_devices.end());
+  if (!device.empty()) all.insert(device);
+  if (variety == DiskVariety::kDisks) all.insert(behind_loops.begin(), behind_loops.end());
+  return all;
+}
+
+bool HostInfo::shares_disk_with(const HostInfo& other) const {
+  const std::set<std::string> own = devices(DiskVariety::kDisks);
+  return std::ranges::any_of(other.devices(DiskVariety::kDisks),
+                             [&](const std::string& one) { return own.contains(one); });
+}
+
+void to_json(Json& json, DiskVariety variety) { json = static_cast<uint64_t>(variety); }
+void from_json(const Json& json, DiskVariety& variety) {
+  variety =
+      static_cast<DiskVariety>(std::min(json.get<uint64_t>(), static_cast<uint64_t>(DiskVariety::kDisks)));
 }
 
 CCR_JSON_FIELDS(Spare, workload, memory_bytes, disk_bytes)
@@ -46,7 +53,7 @@ namespace fields {
 CCR_JSON_FIELDS(HostInfo, name, address, roles, rack, overcommit, cpu_features, memory_capacity, memory_used,
                 disk_capacity, disk_used, uplink_capacity, uplink_used, primaries, standbys, witnesses,
                 resyncs, unusable, draining, spares, disk, boot, record_format, notary_problem, version,
-                short_of_cpu, device, client_subnets)
+                short_of_cpu, device, lower_devices, behind_loops, known_variety, client_subnets)
 CCR_JSON_FIELDS(GatewayInfo, name, address, rack, id, serving, failures, draining, left, machine,
                 record_format, version)
 CCR_JSON_FIELDS(LoggedEvent, workload, host, text, unix_ms, by)
@@ -66,6 +73,9 @@ void to_json(Json& json, const HostInfo& host) {
   fields::to_json(json, host);
   if (host.device.empty()) json.erase("device");
   if (host.client_subnets.empty()) json.erase("client_subnets");
+  if (host.lower_devices.empty()) json.erase("lower_devices");
+  if (host.behind_loops.empty()) json.erase("behind_loops");
+  if (host.known_variety == DiskVariety::kOne) json.erase("known_variety");
 }
 void from_json(const Json& json, HostInfo& host) { read_daemon(json, host); }
 void to_json(Json& json, const GatewayInfo& gateway) { fields::to_json(json, gateway); }

@@ -25,6 +25,9 @@ struct Spare {
   bool operator==(const Spare&) const = default;
 };
 
+// How many disks a cluster has. Loop devices count as disks only where it has no two real ones.
+enum class DiskVariety : uint8_t { kOne, kLoopDevices, kDisks };
+
 struct HostInfo {
   std::string name;
   std::string address;  // ADDR:PORT, as others reach it
@@ -51,10 +54,15 @@ struct HostInfo {
   uint64_t record_format = kAddressFormat;      // the highest that it reads
   std::optional<std::string> notary_problem{};  // why it cannot sign
   std::string version{};                        // ccr's, from 0.5
-  std::string device{};  // the same for hosts whose folders share a disk; empty if not known
-  std::vector<std::string> client_subnets{};  // its own addresses on its --client-device
+  // These three are as in host::Devices, each after the kernel's boot id, or empty if not known.
+  std::string device{};
+  std::vector<std::string> lower_devices{};
+  std::vector<std::string> behind_loops{};
+  DiskVariety known_variety = DiskVariety::kOne;  // what it has learnt, for hosts that were not there
+  std::vector<std::string> client_subnets{};      // its own addresses on its --client-device
 
-  bool shares_disk_with(const HostInfo& other) const { return !device.empty() && device == other.device; }
+  std::set<std::string> devices(DiskVariety variety) const;  // those that count in such a cluster
+  bool shares_disk_with(const HostInfo& other) const;
   bool has_old_image(protocol::WorkloadId workload) const {  // among its spares, in memory
     return std::ranges::any_of(
         spares, [&](const Spare& one) { return one.workload == workload && one.memory_bytes > 0; });
@@ -64,9 +72,6 @@ struct HostInfo {
   uint64_t copies(protocol::Role role) const;
   bool operator==(const HostInfo&) const = default;
 };
-
-// Of the hosts that take copies.
-protocol::SharedDisks shared_disks(const std::vector<HostInfo>& hosts);
 
 struct PortFailure {
   protocol::WorkloadId workload = 0;
@@ -114,6 +119,8 @@ struct LoggedEvent {
   bool operator==(const LoggedEvent&) const = default;
 };
 
+void to_json(nlohmann::json& json, DiskVariety variety);
+void from_json(const nlohmann::json& json, DiskVariety& variety);
 void to_json(nlohmann::json& json, const HostInfo& host);
 void from_json(const nlohmann::json& json, HostInfo& host);
 void to_json(nlohmann::json& json, const GatewayInfo& gateway);

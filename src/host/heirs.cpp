@@ -65,17 +65,20 @@ Result<> Heirs::place_witnesses(uint64_t resident_bytes) {
 }
 
 Result<Member> Heirs::place_second_witness(uint64_t resident_bytes) {
-  control::Need need = control::need_of_disk(spec_, {members_.back().host}, resident_bytes);
+  const Member far = members_.back();
+  notary::Roster& roster = services_.notaries.roster();
+  CCR_TRY(roster.refresh_for({.primary = far}));
+  const protocol::SharedDisks shared = roster.shared_disks(record_);
+  control::Need need = control::need_of_disk(spec_, {far.host}, resident_bytes);
+  std::ranges::copy(shared.beside(far.host), std::back_inserter(need.avoid));
   const std::stop_token stop = services_.workers.stop_token();
-  const protocol::SharedDisks shared = services_.notaries.roster().shared_disks(record_);
-  if (shared.count_as_one(record_.primary.host, members_.back().host)) {
-    if (Result<Member> apart = control::place(services_.directory, services_.security, need, program_, stop))
-      return apart;
-  }
+  const auto place_anywhere = [&] {
+    return control::place(services_.directory, services_.security, need, program_, stop);
+  };
+  if (shared.count_as_one(record_.primary.host, far.host)) return until_there_is_room(place_anywhere);
   Result<Member> home = until_there_is_room(
       [&] { return control::place_beside(record_.primary, services_.security, need, program_, stop); });
-  if (home) return home;
-  return control::place(services_.directory, services_.security, need, program_, stop);
+  return home ? home : place_anywhere();
 }
 
 Result<> Heirs::check_room_for_standby() {

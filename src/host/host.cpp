@@ -4,8 +4,6 @@
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
-#include <sys/stat.h>
-#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -20,6 +18,7 @@
 #include "host/admission.h"
 #include "host/archive_feed.h"
 #include "host/backups.h"
+#include "host/devices.h"
 #include "host/exporter.h"
 #include "host/extension.h"
 #include "host/handover.h"
@@ -33,6 +32,7 @@
 #include "host/starved_primaries.h"
 #include "metrics/server.h"
 #include "notary/links.h"
+#include "notary/roster.h"
 #include "peers/pulses.h"
 
 namespace ccr::host {
@@ -65,17 +65,19 @@ Result<Fd> claim_data_folder(const Services& services) {
   return lock;
 }
 
-// The kernel's boot and its number for the disk, which for a partition is that of the whole.
-Result<std::string> device_of(const Path& folder) {
-  CCR_TRY(make_private_directory(folder));
-  struct stat status{};
-  if (::stat(folder.c_str(), &status) != 0) return fail_errno("cannot look at {}", folder.string());
+// A device's name holds only on one kernel, and until it reboots.
+Result<> name_devices(const Services& services, directory::HostInfo& host) {
+  CCR_TRY(make_private_directory(services.data));
+  const Devices devices =
+      CCR_TRY(find_devices({services.data, services.witness_folder(), services.data / "stopgaps"}));
   std::string boot;
   std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
-  std::string number = fmt::format("{}:{}", major(status.st_dev), minor(status.st_dev));
-  const Path block = Path("/sys/dev/block") / number;
-  if (std::ifstream(block / "partition")) std::ifstream(block / "../dev") >> number;
-  return boot.empty() ? "" : boot + " " + number;
+  if (boot.empty()) return {};
+  const auto in_full = [&](const std::string& device) { return boot + " " + device; };
+  host.device = in_full(devices.own);
+  std::ranges::transform(devices.lower, std::back_inserter(host.lower_devices), in_full);
+  std::ranges::transform(devices.behind_loops, std::back_inserter(host.behind_loops), in_full);
+  return {};
 }
 
 Result<directory::HostInfo> identify(const Services& services) {
@@ -88,8 +90,8 @@ Result<directory::HostInfo> identify(const Services& services) {
                            .cpu_features = channel::cpu_features(),
                            .memory_capacity = services.memory.capacity(),
                            .uplink_capacity = options.uplink_bytes_per_second,
-                           .version = options.version,
-                           .device = CCR_TRY(device_of(options.data))};
+                           .version = options.version};
+  CCR_TRY(name_devices(services, host));
   if (host.has_role(Role::kPrimary) || host.has_role(Role::kStandby)) CCR_TRY(channel::check_kernel());
   return host;
 }
@@ -206,9 +208,13 @@ Result<> serve(Services& services, Copies& copies, Requests& requests, int lock_
   const auto exporter = CCR_TRY(metrics::Server::start(
       services.options.metrics, {[&] { return metrics_page(requests.checked_survey(), is_listed()); },
                                  [&] { return check_health(requests.survey()); }}));
-  registration =
-      CCR_TRY(directory::Registration::start(services.directory, requests.describe_host(), stop,
-                                             std::bind_front(has_namesake_at, std::cref(services))));
+  const auto entry = [&] {
+    directory::HostInfo host = requests.describe_host();
+    host.known_variety = services.notaries.roster().disk_variety();
+    return host;
+  };
+  registration = CCR_TRY(directory::Registration::start(
+      services.directory, entry(), stop, std::bind_front(has_namesake_at, std::cref(services))));
   has_registration = true;
   spdlog::info("host {} is listening on {}", services.options.name, server->address().text());
 
@@ -229,7 +235,7 @@ Result<> serve(Services& services, Copies& copies, Requests& requests, int lock_
   const auto tend = [&](const std::stop_token&) {
     services.steal.measure(Clock::now());
     starved.step(Clock::now());
-    registration->update(requests.describe_host());
+    registration->update(entry());
     if (!services.is_leaving) homing.step(Clock::now());
     outreach.step(Clock::now());
     services.notary_upkeep->step(Clock::now());

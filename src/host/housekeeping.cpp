@@ -1,5 +1,6 @@
 #include "host/housekeeping.h"
 
+#include "host/known_disks.h"
 #include "host/log_relay.h"
 #include "host/stopgaps.h"
 #include "notary/roster.h"
@@ -50,6 +51,7 @@ std::vector<Chores::Handle> keep_services(Services& services, Copies& copies) {
                                     [check = services.security.file_follower()](const auto&) { check(); }},
                                    {.step = [&](const auto&) { roster.refresh_if_due(); },
                                     .is_wanted = [&] { return roster.is_wanted(); }},
+                                   keep_known_disks(services.data, roster),
                                    {.step = [&](const auto& stop) { services.pollers.watch_cores(stop); },
                                     .is_wanted = [&] { return services.pollers.wants_watching(); },
                                     .thread = kOwn},

@@ -38,7 +38,8 @@ void report_stopgaps(Services& services, control::HostReport& report) {
     });
   };
   for (const auto& [workload, name] : services.stopgaps.workloads())
-    std::ranges::copy_if(services.stopgaps.pieces(workload), std::back_inserter(report.stopgap_files), is_listed);
+    std::ranges::copy_if(services.stopgaps.pieces(workload), std::back_inserter(report.stopgap_files),
+                         is_listed);
 }
 
 std::vector<control::UnusableCopy> unusable_stopgaps(Services& services) {

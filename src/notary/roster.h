@@ -1,4 +1,4 @@
-// Which hosts can be notaries, where they are now, and how they are. Any thread may call.
+// Which hosts can be notaries, where they are now, how they are, and which share a disk. Any thread may call.
 //
 // It reads etcd's list of hosts only while somebody needs a spare notary or misses one, and the longer that
 // list is, the more seldom.
@@ -7,6 +7,7 @@
 #include <atomic>
 
 #include "directory/directory.h"
+#include "directory/disk_map.h"
 #include "notary/links.h"
 
 namespace ccr::notary {
@@ -21,6 +22,9 @@ class Roster {
   std::vector<protocol::Notary> spares(const protocol::Record& record);
   std::string address_of(const protocol::Notary& notary);
   std::vector<std::string> candidates(const protocol::Record& record);  // hosts' addresses, the best first
+  void track_disks(directory::DiskMap known);  // before the first refresh; a command has no need to
+  directory::DiskMap disk_map();
+  directory::DiskVariety disk_variety() { return listing()->disks.variety(); }
   protocol::SharedDisks shared_disks(const protocol::Record& record);
   uint64_t listings() const { return listings_; }  // how many it has read
   bool is_wanted() const { return is_wanted_; }
@@ -28,12 +32,15 @@ class Roster {
   // These block.
   Result<> refresh();
   void refresh_if_due();
+  Result<> refresh_for(const protocol::Record& record);  // if any of its hosts has started since the last
 
  private:
   struct Listing {
     std::vector<directory::HostInfo> hosts;
     std::map<protocol::DiskId, std::string> addresses;
+    directory::DiskMap disks = directory::DiskMap();
     protocol::SharedDisks shared_disks;
+    bool lacks_answers = false;  // about disks
     Time read_at{};
 
     Duration life() const;
@@ -41,6 +48,7 @@ class Roster {
 
   std::shared_ptr<const Listing> listing();
   void want_refresh();
+  std::vector<directory::HostInfo> those_that_answer(const std::vector<directory::HostInfo>& hosts);
   std::optional<std::string> moved_to(const protocol::Notary& notary);
   protocol::NotaryHealth health_at(const std::string& address, std::optional<protocol::DiskId> disk);
 
@@ -50,6 +58,7 @@ class Roster {
   std::shared_ptr<const Listing> listing_ = std::make_shared<Listing>();
   std::atomic<uint64_t> listings_ = 0;
   std::atomic<bool> is_wanted_ = false;
+  std::atomic<bool> tracks_disks_ = false;
   Time next_refresh_{};
 };
 

@@ -120,6 +120,11 @@ class Cluster {
   void wipe(Host& host);
   void lose_stopgaps();  // of every host, which is one more disk's fault
 
+  void share_disks(const SharedDisks& shared) {  // every host knows at once
+    shared_disks = shared;
+    observer.on_disks_shared(shared);
+  }
+
   // Of a host or a gateway.
   void kill(Machine& machine);
   void power_off(Machine& machine);

@@ -72,6 +72,11 @@ class Observer {
   void on_record(const Record& record, bool etcd_had_forgotten_it);
   void on_rolled_back(const std::string& host) { rolled_back_hosts_.insert(host); }
   void on_wiped(const std::string& host) { wiped_hosts_.insert(host); }
+  // What was released until now may rest on one disk, but the next release must not.
+  void on_disks_shared(const SharedDisks& shared) {
+    disks_ = shared;
+    has_released_ = false;
+  }
   void on_logs_lost() { has_lost_logs_ = true; }
   void on_resume(const Facts& copy, const Position& position, Step step, bool consistent) const;
   void on_release(const Facts& primary, const Position& position, uint64_t inherited_progress);
@@ -120,7 +125,7 @@ class Observer {
   std::set<std::string> hosts_that_went_back() const;
   std::set<std::string> forgetful_hosts() const;  // those and the wiped ones
   bool must_do_without(const std::string& host) const;
-  // From the disks of all other hosts, if they can rebuild that index.
+  // From all disks but that host's, if they can rebuild that index.
   bool can_rebuild(uint64_t entry, const std::string& without, Index known) const;
 
   World& world_;
@@ -134,6 +139,7 @@ class Observer {
   std::unordered_map<uint64_t, Epoch> epochs_;  // the last that had ended at each entry
   std::unordered_map<uint64_t, Mark> marks_;
   std::map<std::string, StopgapLog> stopgaps_;
+  SharedDisks disks_;
   bool has_lost_logs_ = false;
   bool has_released_ = false;  // since it was created, or opened from what an old release stored
   Term releasing_term_ = 0;

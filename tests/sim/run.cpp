@@ -265,6 +265,27 @@ void restore_etcd_under_running_hosts(Cluster& cluster, Faults& faults) {
 
 }  // namespace
 
+void run_on_shared_disks(uint64_t seed, Trace trace) {
+  World world(seed, trace);
+  bool is_stored = false;
+  Cluster cluster(world, draw_shape(world.random, true, is_stored));
+  std::array<SharedDisks::Group, 2> disks;
+  const size_t alone = world.random.below(cluster.hosts.size());
+  for (size_t index = 0; index < cluster.hosts.size(); ++index) {
+    const size_t disk = index == alone ? 1 : world.random.one_in(4) ? 1 : 0;
+    disks[index == (alone + 1) % cluster.hosts.size() ? 0 : disk].insert(cluster.hosts[index].machine.name());
+  }
+  cluster.share_disks({{disks.begin(), disks.end()}, true});
+  Faults faults(cluster);
+  require(cluster.run_until([&] { return cluster.is_protected(); }, kHealWithin), "it was never protected");
+  try {
+    weather_storm(cluster, faults);
+    converge(cluster, faults);
+  } catch (const UnnoticedRollback&) {
+    world.trace("a second disk went back, which no promise covers");
+  }
+}
+
 Outcome run(uint64_t seed, Trace trace) {
   World world(seed, trace);
   Random& random = world.random;

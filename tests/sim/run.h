@@ -43,5 +43,7 @@ struct Outcome {
 };
 
 Outcome run(uint64_t seed, Trace trace);  // throws a Violation
+// A storm, with all hosts on two disks. It throws as run() does.
+void run_on_shared_disks(uint64_t seed, Trace trace);
 
 }  // namespace ccr::sim

@@ -1,19 +1,20 @@
 // Two of three hosts turn out to keep their folders on one disk (W6).
 #include "tests/sim/disk_scenario.h"
+#include "tests/sim/run.h"
 
 namespace ccr::sim {
 namespace {
 
 class SharedDisk : public DiskScenario {
  protected:
-  SharedDisk() : DiskScenario({.hosts = 3, .notaries = 9}) {}
+  explicit SharedDisk(size_t hosts = 3) : DiskScenario({.hosts = hosts, .notaries = 9}) {}
 
   void SetUp() override {
     DiskScenario::SetUp();
     seat_notaries_apart();
   }
   void share(const Host* one, const Host* other) {
-    cluster.shared_disks = {{{one->machine.name(), other->machine.name()}}, true};
+    cluster.share_disks({{{one->machine.name(), other->machine.name()}}, true});
   }
   bool has_log(const Host* host) {
     return !cluster.observer.stopgap_on(host->machine.name()).entries.empty();
@@ -31,12 +32,32 @@ TEST_P(SharedDisk, TheSecondWitnessLeavesTheFarOnesDiskForGood) {
   EXPECT_EQ(count_events("resyncing"), 1);
 }
 
-TEST_P(SharedDisk, WithNoRoomElsewhereRepliesFlowUnprotected) {
+TEST_P(SharedDisk, WithNoRoomElsewhereRepliesWait) {
   standby->has_room_for_witness = false;
   share(primary, witness);
-  expect_pause_under(100ms);
-  EXPECT_EQ(status().state, Status::State::kUnprotected);
-  EXPECT_THAT(status().reason, HasSubstr("share a disk"));
+  expect_holding("shares its disk with");
+  mend_disks();
+  expect_back_unaided();
+}
+
+TEST_P(SharedDisk, NoLogStandsInForAWitnessThatWasOnTheSameDisk) {
+  standby->has_room_for_witness = false;
+  share(primary, witness);
+  cluster.kill(primary->machine);
+  world.run_for(2s);
+  expect_holding("a second disk");
+  mend_disks();
+  expect_service();
+}
+
+TEST_P(SharedDisk, WhileTheOnlyOtherDiskIsAwayRepliesWait) {
+  share(primary, standby);
+  cluster.power_off(witness->machine);
+  world.run_for(15s);
+  expect_holding(fmt::format("shares its disk with {}", standby->machine.name()));
+  EXPECT_EQ(count_events("resyncing"), 0);
+  cluster.start(witness->machine);
+  expect_back_unaided();
 }
 
 TEST_P(SharedDisk, NoLogCountsOnTheLastWitnesssDisk) {
@@ -48,19 +69,54 @@ TEST_P(SharedDisk, NoLogCountsOnTheLastWitnesssDisk) {
 
 TEST_P(SharedDisk, TheLogGoesOnTheOtherDisk) {
   share(primary, witness);
+  expect_protected();
+  cluster.longest_wait = {};
   standby->has_room_for_witness = primary->has_room_for_witness = false;
-  cluster.find(witness_on(primary))->kill();
+  cluster.find(witness_on(standby))->kill();
   expect_pause_under(700ms);
   EXPECT_TRUE(has_log(standby));
   EXPECT_FALSE(has_log(primary));
 }
 
 TEST_P(SharedDisk, IfItIsTheOnlyOneNothingChanges) {
-  cluster.shared_disks = {{{primary->machine.name(), standby->machine.name(), witness->machine.name()}}};
+  cluster.share_disks({{{primary->machine.name(), standby->machine.name(), witness->machine.name()}}});
   expect_protected();
   stall_transfers();
   cluster.power_off(witness->machine);
   expect_pause_under(700ms);
+}
+
+class SharedDiskOfFour : public SharedDisk {
+ protected:
+  SharedDiskOfFour() : SharedDisk(4) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SharedDiskOfFour, kScenarioSeeds);
+
+TEST_P(SharedDiskOfFour, AFillThatTurnsOutToBeOnTheLastWitnesssDiskIsGivenUp) {
+  const auto is_spare = [&](const Host& host) {
+    return &host != primary && &host != standby && &host != witness;
+  };
+  const Host* spare = &*std::ranges::find_if(cluster.hosts, is_spare);
+  stall_transfers();
+  cluster.power_off(witness->machine);
+  step_until([&] { return count_events("resyncing a new witness " + spare->machine.name()) > 0; });
+  resume_transfers();
+  share(primary, spare);
+  EXPECT_TRUE(cluster.run_until([&] { return witness_on(standby) != 0; }, 10s));
+  EXPECT_EQ(count_events("the other witness is on that disk"), 1);
+  expect_pause_under(700ms);
+}
+
+class SharedDiskStorm : public testing::TestWithParam<uint64_t> {};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SharedDiskStorm, kScenarioSeeds);
+INSTANTIATE_TEST_SUITE_P(TwoJoinAtOnce, SharedDiskStorm, testing::Values(68));
+
+TEST_P(SharedDiskStorm, NoReplyEverRestsOnOneDisk) {
+  constexpr uint64_t kRunsEach = 10;
+  for (uint64_t run = 0; run < kRunsEach; ++run)
+    EXPECT_NO_THROW(run_on_shared_disks(GetParam() * kRunsEach + run, scenario_trace())) << "run " << run;
 }
 
 }  // namespace

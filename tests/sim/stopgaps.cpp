@@ -32,16 +32,19 @@ Mark Copy::extend(const control::Extension& request) {
 }
 
 bool Observer::can_rebuild(uint64_t entry, const std::string& without, Index known) const {
-  std::optional<Index> held = known != 0 ? std::optional(known) : std::nullopt;
+  Index held = known;
+  bool has_image = known != 0;
   for (const auto& [id, copy] : facts_) {
-    if (copy.member.role == Role::kWitness && copy.whole && !copy.destroyed && copy.member.host != without &&
-        copy.held.index >= known)
-      held = std::max(held.value_or(0), entries_.shared_depth(entry, copy.held.checksum));
+    if (copy.member.role == Role::kWitness && copy.whole && !copy.destroyed &&
+        !disks_.count_as_one(copy.member.host, without) && copy.held.index >= known) {
+      held = std::max(held, entries_.shared_depth(entry, copy.held.checksum));
+      has_image = true;
+    }
   }
-  if (!held) return false;
-  for (; marks_.at(entry).index > *held; entry = entries_.parent(entry)) {
+  if (!has_image) return false;
+  for (; marks_.at(entry).index > held; entry = entries_.parent(entry)) {
     const auto has_it = [&](const auto& log) {
-      return log.first != without && log.second.entries.contains({0, marks_.at(entry)});
+      return !disks_.count_as_one(log.first, without) && log.second.entries.contains({0, marks_.at(entry)});
     };
     if (std::ranges::none_of(stopgaps_, has_it)) return false;
   }

@@ -1,7 +1,5 @@
 #include "protocol/replication/cover.h"
 
-#include <utility>
-
 namespace ccr::protocol {
 
 void Cover::add(const Member& replica, bool is_well, bool keeps_place) {
@@ -15,14 +13,15 @@ void Cover::add(const Member& replica, bool is_well, bool keeps_place) {
   }
   // A recruit may share its host with a witness that has come back since.
   if (is_well) {
-    if (std::exchange(disk_host, replica.host) != replica.host) ++disks;
+    if (disks == 0) disk_host = replica.host;
+    if (disks == 0 || !shared->count_as_one(replica.host, disk_host)) ++disks;
     uses_own_disk |= is_here;
   }
   if (keeps_place) {
-    has_witnesses_apart |= witnesses > 0 && is_apart(replica.host);
     if (is_far(replica) && (far_host.empty() || !shared->count_as_one(primary_host, replica.host)))
       far_host = replica.host;
-    if (std::exchange(witness_host, replica.host) != replica.host) ++witnesses;
+    if (witnesses == 0) witness_host = replica.host;
+    if (witnesses == 0 || is_apart(replica.host)) ++witnesses;
     has_far_witness |= is_far(replica);
   }
 }
@@ -36,7 +35,8 @@ bool Cover::has_enough_disks() const {
 
 bool Cover::has_place_for(const Member& replica) const {
   if (replica.role == Role::kStandby) return !has_standby;
-  return lacks_witness() || (!has_far_witness && is_far(replica));
+  if (lacks_witness()) return is_apart(replica.host);
+  return !has_far_witness && is_far(replica);
 }
 
 }  // namespace ccr::protocol

@@ -27,7 +27,6 @@ struct Cover {
   bool could_move_home() const {
     return !has_vacancy() && !uses_own_disk && !shared->count_as_one(primary_host, far_host);
   }
-  bool could_move_apart() const { return !has_vacancy() && witnesses > 1 && !has_witnesses_apart; }
   bool is_apart(std::string_view host) const { return !shared->count_as_one(host, witness_host); }
   bool is_far(const Member& witness) const {
     return witness.host != primary_host && witness.host != standby_host;
@@ -41,17 +40,16 @@ struct Cover {
 
   // Of those that are well.
   size_t disks = 0;
-  std::string_view disk_host;  // of any one
+  std::string_view disk_host;  // of the first
   bool has_backer = false;     // on another host
   bool uses_own_disk = false;
 
   // Of those that keep their places.
   bool has_standby = false;
   bool has_far_witness = false;
-  bool has_witnesses_apart = false;  // two of them share no disk
-  size_t witnesses = 0;
+  size_t witnesses = 0;  // one that shares the first one's disk has no place
   std::string_view far_host;
-  std::string_view witness_host;  // of any one
+  std::string_view witness_host;  // of the first
 
   std::string_view standby_host;  // of either kind
 };

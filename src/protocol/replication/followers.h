@@ -42,9 +42,8 @@ class Followers {
   // Of those that are in sync and well.
   bool has_disk(Time now) const;
   bool has_backer(Time now) const;  // on another host
-  bool can_release(Time now) const {
-    return has_disk(now) && has_backer(now) && !(disks_.lack_log && disks_.lack_witness);
-  }
+  bool lacks_second_disk() const { return disks_.lack_log && disks_.lack_witness; }
+  bool can_release(Time now) const { return has_disk(now) && has_backer(now) && !lacks_second_disk(); }
   // What SecondDisk has found (W6).
   struct Disks {
     bool lack_log = false;      // one witness is sound, and no stopgap log can be kept beside it

@@ -39,22 +39,13 @@ class HostSearch {
   std::string obstacle() const;  // why the last tries failed
 
  private:
-  enum class Step : uint8_t {
-    kStandby,
-    kWitnessHost,
-    kOwnDisk,
-    kStandbysDisk,
-    kAnyDisk,
-    kMoveApart,
-    kMoveHome
-  };
+  enum class Step : uint8_t { kStandby, kWitnessHost, kOwnDisk, kStandbysDisk, kAnyDisk, kMoveHome };
   struct Replacement {
     Member leaving;
     std::string target;  // or empty
   };
 
   std::string target_for(Role role) const;
-  bool may_share_a_disk(const Cover& cover) const;
   std::optional<Step> next_step(const Cover& cover, Time now) const;
   void hurry();
   void end_round(Time now);

@@ -96,21 +96,23 @@ bool Membership::admit_joiners(Set& set, Time now) {
   return true;
 }
 
-// It takes the place of its predecessor: the witness that the set can best do without.
+// It takes the place of its predecessor: the witness on its disk, or the one that the set can best do
+// without.
 void Membership::admit(Follower& joiner, Set& set) const {
+  const SharedDisks& shared = context_.environment.shared_disks();
   std::erase_if(set, [&](const Follower* one) {
     return is_witness(one) == is_witness(&joiner) &&
-           (!is_witness(one) || one->member().host == joiner.member().host);
+           (!is_witness(one) || shared.count_as_one(one->member().host, joiner.member().host));
   });
   Set witnesses;
   std::ranges::copy_if(set, std::back_inserter(witnesses), is_witness);
   set.push_back(&joiner);
-  if (const Cover cover = cover_of(set); cover.witnesses <= kWitnesses) return;
+  if (!is_witness(&joiner) || witnesses.size() < kWitnesses) return;
   const auto merit_without = [&](Follower* one) {
     Set rest = set;
     std::erase(rest, one);
     const Cover cover = cover_of(rest);
-    return std::tuple(cover.has_far_witness, gives_way(*one), cover.has_witnesses_apart, cover.uses_own_disk,
+    return std::tuple(cover.witnesses, cover.has_far_witness, gives_way(*one), cover.uses_own_disk,
                       search_.is_stand_in(one->member().host), one != followers_.recorded(Role::kWitness));
   };
   std::erase(set, *std::ranges::max_element(witnesses, {}, merit_without));

@@ -367,10 +367,8 @@ std::string ReplicaSet::why_needless(const Recruit& recruit, Time now) {
     if (recruit.filled || !recruit.is_enough || others.lets_output_flow()) return "";
     return others.has_enough_disks() ? "a replica on another host is needed first" : "a disk is needed first";
   }
-  const bool moves_home = member.host == context_.self.host && !others.uses_own_disk;
-  const bool moves_apart =
-      member.role == Role::kWitness && others.could_move_apart() && others.is_apart(member.host);
-  if (moves_home || moves_apart) {
+  if (member.role == Role::kWitness && others.lacks_witness()) return "the other witness is on that disk";
+  if (member.host == context_.self.host && !others.uses_own_disk) {
     if (is_disputed) return "the copies differ";
     return others.has_vacancy() ? "another replica is needed first" : "";
   }

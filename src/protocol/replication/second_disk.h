@@ -1,8 +1,9 @@
-// How a primary has each entry on two hosts' disks before it is noted or released (W6). It is then doubled.
+// How a primary has each entry on two disks before it is noted or released (W6). It is then doubled.
 // Usually two witnesses do that. While one is missing, a stopgap log on the primary's or the standby's host
 // takes its place: with the missing witness's copy, such logs make a whole second one.
 //
 // Nothing excuses that. If neither host can log, replies wait until one can, or two witnesses are in sync.
+// Hosts that share a disk count as one, unless the cluster has no other.
 #pragma once
 
 #include "protocol/replication/followers.h"
@@ -33,7 +34,8 @@ class SecondDisk {
   bool are_apart(const std::string& host, const std::string& other) const {
     return !context_.environment.shared_disks().count_as_one(host, other);
   }
-  // How far the logs on other hosts than that witness's go. Nothing if none can go on.
+  bool has_image_on_one_disk() const;
+  // How far the logs on other disks than that witness's go. Nothing if none can go on.
   std::optional<Index> logged_beside(const Follower& witness, const Set& set, Time now) const;
   bool can_log(const Follower& follower) const;
   bool has_own_disk_failed(Time now) const;

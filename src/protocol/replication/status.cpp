@@ -53,6 +53,17 @@ std::string Shortfalls::describe_lack_of_disk() const {
                      arbiter.empty() ? "" : "; waiting for " + arbiter, set.describe_repair());
 }
 
+std::optional<std::string> Shortfalls::describe_shared_disk() const {
+  for (const Follower& one : followers) {
+    if (!one.recorded || one.member().role != Role::kWitness || followers.failure(one, now)) continue;
+    const SharedDisks::Group others = context.environment.shared_disks().beside(one.member().host);
+    if (others.empty()) continue;
+    return fmt::format("{} shares its disk with {}{}", describe(one.member()), *others.begin(),
+                       others.size() > 1 ? fmt::format(" and {} more", others.size() - 1) : "");
+  }
+  return std::nullopt;
+}
+
 std::optional<std::string> Shortfalls::why_holding() const {
   if (!followers.has_disk(now) && followers.has_backer(now)) return describe_lack_of_disk();
   const auto waiting_for = [&](const std::string& whom) {
@@ -63,6 +74,8 @@ std::optional<std::string> Shortfalls::why_holding() const {
     if (one.awaited() && (!one.within_lease(now) || now - one.progressed() >= kDropReplicaAfter / 2))
       return waiting_for(describe(one.member()));
   }
+  if (const auto sharing = followers.lacks_second_disk() ? describe_shared_disk() : std::nullopt)
+    return waiting_for("a second disk, since " + *sharing);
   if (const Follower* witness = release.restarted_witness())
     return waiting_for(fmt::format("a record of the restart of {}", describe(witness->member())));
   if (!release.releasable(now)) return "no replica on another host is in sync" + set.describe_repair();
@@ -112,11 +125,6 @@ std::optional<std::string> Shortfalls::why_one_disk() const {
   };
   if (std::ranges::count_if(followers, stays) < 2)
     return describe_absence(Role::kWitness, "second witness", "only one disk has a current copy");
-  const std::vector<Member> both = context.record().witnesses();
-  if (both.size() == 2 && context.environment.shared_disks().count_as_one(both[0].host, both[1].host)) {
-    return fmt::format("the witnesses on {} and {} share a disk{}", both[0].host, both[1].host,
-                       set.describe_repair());
-  }
   // While the workload is idle, no entry fails on such a disk.
   for (const Follower& one : followers) {
     const bool is_full = one.readiness() == Readiness::kDiskFull;

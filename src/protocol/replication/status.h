@@ -34,6 +34,7 @@ struct Shortfalls {
 
  private:
   std::string describe_lack_of_disk() const;
+  std::optional<std::string> describe_shared_disk() const;
   std::string describe_absence(Role role, std::string_view place, std::string_view cost) const;
   std::string awaited_arbiter() const;
 };

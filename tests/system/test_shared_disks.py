@@ -1,0 +1,87 @@
+"""Hosts whose folders lie on one disk count as one (bug 606). A private tmpfs stands for a disk."""
+
+import shutil
+import subprocess
+
+from fault_run.trial import PRIMARY, STANDBY, WITNESS
+from harness.processes import run
+from harness.sandbox import Disk, mount_private_memory
+from harness.scope import wait_for
+from test_keeping import PATIENCE, Counter
+from test_restored_etcd import restart_all, start
+
+
+def remount(cluster, mounts):
+    """Restarts each of those hosts on an empty folder, which its function makes."""
+    cluster.kill(*mounts)
+    for host, mount in mounts.items():
+        cluster.wipe(host)
+        mount(cluster.folder(host))
+    start(cluster, *mounts)
+
+
+def own_disk(cluster):
+    return lambda folder: mount_private_memory(cluster.scope, folder)
+
+
+def waits_for_a_disk(row):
+    return row["state"] == "holding" and "shares its disk with" in row["reason"]
+
+
+def test_nothing_makes_hosts_forget_the_disk_that_is_away(start_cluster):
+    cluster = start_cluster(hosts=3)
+    remount(cluster, {WITNESS: own_disk(cluster)})
+    store = Counter(cluster)
+    wait_for("the file", (cluster.folder(PRIMARY) / "known-disks").exists, PATIENCE)
+    cluster.kill(WITNESS)
+    store.wait_for("it to wait", lambda row: waits_for_a_disk(row) and row["witnesses"] == [PRIMARY])
+
+    cluster.kill(STANDBY)
+    (cluster.folder(STANDBY) / "known-disks").unlink(missing_ok=True)
+    restart_all(cluster, late=[WITNESS])
+    cluster.control.wait_for_nodes(4, 2)
+    recovery = subprocess.Popen(cluster.control.command("recover", "--all"))
+    cluster.scope.callback(recovery.kill)
+    store.wait_for("it to wait again", waits_for_a_disk)
+    store.assert_silent()
+    wait_for("the other host to learn", (cluster.folder(STANDBY) / "known-disks").exists, PATIENCE)
+
+    start(cluster, WITNESS)
+    assert recovery.wait(PATIENCE) == 0
+    store.count()
+
+
+def test_a_resize_puts_no_second_witness_on_the_first_ones_disk(start_cluster):
+    cluster = start_cluster(hosts=3)
+    remount(cluster, {STANDBY: own_disk(cluster)})
+    store = Counter(cluster)
+    assert set(store.wait_until_protected()["witnesses"]) == {STANDBY, WITNESS}
+    run(["mount", "-o", f"remount,size={shutil.disk_usage(cluster.folder(STANDBY)).used + (8 << 20)}",
+         cluster.folder(STANDBY)])
+    refusal = subprocess.run(cluster.control.command("resize", "kv", "--memory=128MiB"), capture_output=True)
+    assert refusal.returncode == 1, refusal
+    store.count()
+
+
+def test_one_disk_shows_through_binds_overlays_and_loop_devices(start_cluster):
+    cluster = start_cluster(hosts=5)
+
+    def bind(folder):
+        for path in folder, folder.with_name("source"):
+            path.mkdir()
+        run(["mount", "--bind", folder.with_name("source"), folder])
+
+    def overlay(folder):
+        layers = {name: folder.with_name(name + " dir") for name in ("lower", "upper", "work")}
+        for path in folder, *layers.values():
+            path.mkdir()
+        options = ",".join(f"{name}dir={path}" for name, path in layers.items())
+        run(["mount", "-t", "overlay", "-o", options, "none", folder])
+
+    def loop(folder):
+        Disk(cluster.scope, folder, "256M")
+
+    remount(cluster, {"host1": bind, "host2": overlay, "host3": loop, "host4": own_disk(cluster)})
+    findings = subprocess.run(cluster.control.command("doctor"), capture_output=True, text=True).stdout
+    assert "host0, host1, host2, host3 share a disk" in findings and "whose loss" not in findings
+    assert "host4" in Counter(cluster).wait_until_protected()["witnesses"]
