@@ -63,7 +63,7 @@ void AddressServer::reserve(const edge::Device& device) {
   });
 }
 
-void AddressServer::read(protocol::Node& node, Time now) {
+bool AddressServer::read(protocol::Node& node, Time now) {
   if (now >= next_look_) look(now);
   if (problem_.empty()) sound_at_ = now;
   protocol::Primary* primary = node.primary();
@@ -75,9 +75,11 @@ void AddressServer::read(protocol::Node& node, Time now) {
       warn("giving way, since it cannot serve its address: " + problem_);
     }
   }
-  if (!edge_) return;
+  if (!edge_) return false;
+  const uint64_t before = stream_->input_end();
   edge_->tick(now);
   stream_due_ = stream_->serve(now);
+  return stream_->input_end() != before;
 }
 
 bool AddressServer::awaits_restart(const protocol::Node& node) const {
@@ -133,6 +135,12 @@ void AddressServer::start(Time now) {
 void AddressServer::end_term(bool may_restart) {
   is_attached_ = false;
   if (edge_ && !may_restart) stop();
+}
+
+void AddressServer::reset_clients(Time now) {
+  if (!is_started_) return;
+  stream_->reset_all();
+  edge_->tick(now);
 }
 
 void AddressServer::stop() {

@@ -13,14 +13,15 @@ class AddressServer final : private protocol::AddressEnvironment {
  public:
   AddressServer(Services& services, net::Loop& loop, const protocol::Spec& spec);
 
-  void read(protocol::Node& node, Time now);
+  bool read(protocol::Node& node, Time now);  // returns whether there is new input
   Time write(protocol::Node& node, Time now);
   // Before the node hears that its guest has stopped. The sockets stay if that is to restart here (R10).
   void end_term(bool may_restart);
+  void reset_clients(Time now);  // the workload is deleted
 
   const std::string& problem() const { return problem_; }  // if not empty, why it cannot serve, or could not
-  bool is_serving() const { return is_started_; }
-  size_t count_clients() const { return stream_ ? stream_->count_clients() : 0; }
+  const protocol::AddressStream* stream() const { return is_attached_ ? stream_.get() : nullptr; }
+  protocol::GatewayId stream_id() const { return stream_id_; }
 
  private:
   void look(Time now);

@@ -159,6 +159,7 @@ std::optional<std::string> Copy::run() {
     if (leaving_ || !discarded_.empty()) return std::nullopt;
     return {{due, polling_wish(), driver_ ? driver_->boost(loop_.woke_at()) : 0}};
   });
+  if (address_ && node_ && node_->is_deleted()) address_->reset_clients(Clock::now());
   return discarded_.empty() ? std::nullopt : std::optional(discarded_);
 }
 
@@ -210,7 +211,7 @@ Time Copy::step(Time now) {
         std::exchange(backlogged_, storage_->backlogged() || replica->lag(now) > protocol::kMaxApplyLag);
     if (was_backlogged && !backlogged_) replica->on_more_credit();
   }
-  if (address_) address_->read(*node_, now);
+  if (address_) read_address(now);
   const bool had_messages = std::exchange(has_messages_, false);
   if (had_messages && driver() != nullptr && driver_->has_chunk()) {
     // Encoding takes a while, and neither released replies nor the guest's input wait for it.
@@ -237,6 +238,12 @@ Time Copy::step(Time now) {
   tend_images(now);
   tend_rest(now);
   return std::min({due, storage_->work(now), await_room(now)});
+}
+
+void Copy::read_address(Time now) {
+  if (address_->read(*node_, now) && driver_) driver_->on_own_input(now);
+  if (const protocol::AddressStream* stream = address_->stream())
+    tenure_.waits.on_own_input(address_->stream_id(), stream->input_end(), now);
 }
 
 // A store's error is final, so its witness starts again from its files, as after a crash (R8). If its disk

@@ -84,6 +84,7 @@ class Copy final : private protocol::Environment {
   uint64_t spare_memory() const;
   net::Polling polling_wish() const;
   Time step(Time now);
+  void read_address(Time now);
   Time step_guest(protocol::Primary& primary, Time now);
   void end_term(protocol::Primary& primary, bool is_intact, Time now);
   Time await_room(Time now);

@@ -35,6 +35,7 @@ class GuestDriver {
   std::optional<protocol::Cadence> on_input(protocol::GatewayId id, const protocol::Input& input, Time now) {
     return input.events.empty() ? std::nullopt : metronome_.on_batch(id, now);
   }
+  void on_own_input(Time now) { metronome_.on_own_input(now); }
   void flush_input() { guest_->flush(); }
   bool affords_polling() const { return metronome_.affords_polling(); }
   void set_polling(net::Polling polling) { polling_ = polling; }

@@ -24,7 +24,8 @@ control::Quantiles quantiles_of(RecentDurations& durations, Time now) {
 }  // namespace
 
 void WaitWatch::on_message(protocol::GatewayId from, const protocol::Message& message, Time now) {
-  if (const auto* input = std::get_if<protocol::Input>(&message)) on_input(gateways_[from], *input, now);
+  if (const auto* input = std::get_if<protocol::Input>(&message))
+    on_input(gateways_[from], input->offset + input->events.size(), input->events.size(), now);
   const auto found = gateways_.find(from);
   if (found == gateways_.end()) return;
   Gateway& gateway = found->second;
@@ -42,12 +43,17 @@ void WaitWatch::on_message(protocol::GatewayId from, const protocol::Message& me
   });
 }
 
-void WaitWatch::on_input(Gateway& gateway, const protocol::Input& input, Time now) {
-  const uint64_t end = input.offset + input.events.size();
-  if (input.events.empty() || end <= gateway.end) return;
+void WaitWatch::on_own_input(protocol::GatewayId address, uint64_t end, Time now) {
+  Gateway& own = gateways_[address];
+  own.heard = now;
+  on_input(own, end, own.end == 0 ? 1 : end - own.end, now);  // the first one's size is not known
+}
+
+void WaitWatch::on_input(Gateway& gateway, uint64_t end, uint64_t bytes, Time now) {
+  if (bytes == 0 || end <= gateway.end) return;
   if (gateway.unconsumed.size() < kMaxBatches) gateway.unconsumed.push_back({0, 0, now});
   gateway.unconsumed.back().end = gateway.end = end;
-  gateway.unconsumed.back().bytes += input.events.size();
+  gateway.unconsumed.back().bytes += bytes;
 }
 
 void WaitWatch::on_progress(protocol::Index last, protocol::Index released,

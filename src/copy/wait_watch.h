@@ -25,6 +25,7 @@ class WaitWatch {
   explicit WaitWatch(Time now = {}) : began_(now), looked_(now) {}
 
   void on_message(protocol::GatewayId from, const protocol::Message& message, Time now);
+  void on_own_input(protocol::GatewayId address, uint64_t end, Time now);  // that stream has come so far
   void on_link_lost(protocol::GatewayId gateway) { gateways_.erase(gateway); }
   // `consumed(gateway)` is how much of its input the entries through `last` have consumed.
   void on_progress(protocol::Index last, protocol::Index released,
@@ -68,7 +69,7 @@ class WaitWatch {
     std::string cause;
   };
 
-  void on_input(Gateway& gateway, const protocol::Input& input, Time now);
+  static void on_input(Gateway& gateway, uint64_t end, uint64_t bytes, Time now);
   void take_consumed(Gateway& gateway, uint64_t offset, Time now);
   Duration age_of_oldest(Time now);
   Finding explain(const Gateway& gateway, const Circumstances& circumstances, Time now) const;

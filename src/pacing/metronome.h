@@ -24,6 +24,8 @@ class Metronome {
   // A batch of input has come. Returns what to tell that gateway, if it is time to.
   std::optional<Cadence> on_batch(uint64_t id, Time now);
 
+  void on_own_input(Time now) { last_batch_ = now; }  // from the workload's address
+
   // An epoch's replies were held for that long.
   void on_release(Duration held) { quickest_hold_ = std::min(quickest_hold_, held); }
 

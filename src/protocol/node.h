@@ -72,6 +72,7 @@ class Node {
   bool rests() const { return primary_ ? primary_->lull().lasts() : suspicion_ && suspicion_->rests(); }
   const Record& record() const { return keeper_.record(); }
   CopyId sealing_id(Time now) const;  // with record(), what its next Sealing starts from
+  bool is_deleted() const { return keeper_.deleted(); }
   bool would_take_over() const { return would_take_over_; }
   bool awaits_recovery() const { return !keeper_.fault().empty(); }  // etcd has lost what it held
   // If not empty, what an operator must mend before this copy is of use.

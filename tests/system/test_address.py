@@ -163,14 +163,15 @@ def test_a_forced_recovery_resets_its_clients(cluster):
     ccr(cluster, "recover", "app", "--force", "--yes")
     assert ask(connect(cluster), "count") == "0"
     with pytest.raises(ConnectionResetError):
-        ask(old, "count")
+        old.recv(1)
 
 
 def test_an_address_is_one_workloads_and_its_ports_are_its_own(cluster, tmp_path):
     create(cluster, "ccr-sessions-guest")
     create(cluster, "ccr-sessions-guest", name="other", address=Segment.address(1))
     assert ask(connect(cluster), "logon 0") == "1"
-    assert ask(connect(cluster, Segment.address(1)), "count") == "0"
+    other = connect(cluster, Segment.address(1))
+    assert ask(other, "count") == "0"
     refusals = {
         ADDRESS: "belongs to the workload app",
         f"{Segment.CLIENT_ADDRESS}/16": "is in use",
@@ -179,6 +180,9 @@ def test_an_address_is_one_workloads_and_its_ports_are_its_own(cluster, tmp_path
     for address, reason in refusals.items():
         with pytest.raises(Failure, match=reason):
             create(cluster, "ccr-sessions-guest", name="third", address=address)
+    ccr(cluster, "delete", "other", "--yes")
+    with pytest.raises(ConnectionResetError):
+        other.recv(1)
     ccr(cluster, "backup", "app", tmp_path / "backup")
     ccr(cluster, "create", "copy", "--port", PORT, "--from", tmp_path / "backup")
     assert cluster.status()["copy"]["address"] is None and cluster.status()["app"]["address"] == ADDRESS

@@ -207,6 +207,12 @@ void AddressStream::disconnect(Client& client, std::string_view reason) {
   remove(client);
 }
 
+void AddressStream::reset_all() {
+  for (auto& [id, client] : clients_) client.socket.abort(ECONNRESET);
+  service_->take_changes(UINT64_MAX, now_);
+  service_->release(UINT64_MAX, now_);
+}
+
 // Its record stays until the guest knows.
 void AddressStream::remove(Client& client) {
   client.connection.on_removed();

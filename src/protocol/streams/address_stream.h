@@ -42,7 +42,7 @@ class AddressStream final : public InputStream, public tcp::Listener {
   Time serve(Time now);                                  // after the Service's tick. Returns when it is due
   bool has_work() const { return may_start() && !line_.empty() && has_room(); }
   void on_resolved(ConnectionId dial, const Result<Peer>& peer);
-  size_t count_clients() const { return clients_.size(); }
+  void reset_all();  // only once the workload is deleted, since no commit is awaited. Then tick the Service
 
   // For its primary.
   const StreamBuffer& unconsumed_input();
@@ -52,6 +52,7 @@ class AddressStream final : public InputStream, public tcp::Listener {
   // R7: the guest waits until the input has the end of each connection that died in an outage.
   bool is_probing() const { return stage_ == Stage::kProbing; }
   void begin_probing() { stage_ = Stage::kProbing; }
+  void reset_peers_of(const tcp::Table& former) { service_->reset_peers_of(former); }
   void on_consumed(uint64_t offset);
   bool wants_commit(Time now) const { return service_->wants_commit(now); }
   tcp::Changes end_epoch(Index index) { return service_->take_changes(index, now_); }

@@ -202,6 +202,7 @@ class Gateways {
   uint64_t next_slot_;
   GatewayId address_id_ = 0;  // in gateways_, or 0
   AddressStream* address_ = nullptr;
+  std::vector<tcp::Table> former_connections_;  // of earlier generations, until it is attached
   GatewayId fed_first_ = 0;
   GatewayId route_ = 0;                 // through which the guest dials, or 0
   std::vector<std::string> routed_to_;  // the destinations that it was told with that

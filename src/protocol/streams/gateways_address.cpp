@@ -7,7 +7,9 @@ namespace ccr::protocol {
 void Gateways::add_address(Time now) {
   address_id_ = address_stream_of(context_.record());
   for (auto& [id, gateway] : gateways_) {
-    if (id != address_id_) retire(id, gateway, "the workload was recovered by force");
+    if (id == address_id_ || gateway.closing) continue;
+    former_connections_.push_back(streams_.live().at(id).connections);
+    retire(id, gateway, "the workload was recovered by force");
   }
   const auto [place, is_new] = gateways_.try_emplace(address_id_);
   Gateway& gateway = place->second;
@@ -21,6 +23,7 @@ void Gateways::attach(AddressStream& address) {
   address_ = &address;
   Gateway& gateway = gateways_.at(address_id_);
   gateway.output_sent = address.output_end();
+  for (const tcp::Table& former : std::exchange(former_connections_, {})) address.reset_peers_of(former);
   if (after_crash_) address.expect_resent_input();
   if (gateway.is_doubted) address.begin_probing();
   gateway.resent_until = address.resent_until();
