@@ -48,7 +48,7 @@ It costs a third link. With Debian's archives on a busy machine, a link with SQL
 ## What is left
 
 - A library in `/usr/lib` is linked whole only if it has constructors and that works. Debian's archives often need libraries that their users do not name.
-- Inline functions of C++ with one name count as the same, even where two modules hide theirs.
+- Inline functions of C++ with one name count as the same, even where two modules hide theirs. With `-ffunction-sections` or LTO, any weak function of C++ passes for one.
 - A `--wrap` catches libc's own calls, in the guest only.
 - `-Wl,-init` is a flag of the `.so`, of which its archive knows nothing.
 

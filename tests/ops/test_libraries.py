@@ -87,6 +87,12 @@ ALIKE = {
         program "int rate() { return 2; } $USER" -lfees""",
         "2",
     ),
+    "weak-in-both": (
+        """in_cxx; library fees "$WEAK int rate() { return 1; } int fee() { return rate(); }"
+        program "$WEAK int rate() { return 2; } $USER" -c -fPIC; mv program main.o
+        $CC -Wl,--no-as-needed,-rpath,. -L. -lfees main.o -o program""",
+        "2",
+    ),
     "weak-reference": (
         'program "$WEAK char* zlibVersion(); int answer() { return !!zlibVersion; }" -Wl,--no-as-needed -lz',
         "1",

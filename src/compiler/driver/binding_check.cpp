@@ -153,7 +153,7 @@ class Comparison {
   static bool are_alike(const Owner& one, const Owner& other, const std::string& name) {
     return name.starts_with("_Z") &&
            std::ranges::all_of(std::array{one.library, other.library}, [&](auto* library) {
-             return library == nullptr || library->of_archive.defined.at(name).is_weak;
+             return library == nullptr || library->of_archive.defined.at(name).may_be_inline;
            });
   }
 

@@ -30,6 +30,7 @@ Symbols list_symbols(const Words& file) {
     } else if (is_any_of("BCDGRSTVWinu")) {
       Definition& definition = symbols.defined[name];
       definition.is_weak &= is_any_of("VWnu");
+      definition.may_be_inline &= definition.is_weak && fields.back() != ".text";
       definition.is_thread_local = fields[3] == "TLS";
       definition.versions.insert(version);
       symbols.are_of_lto |= fields[3].empty();  // a compiler's plugin gives no type

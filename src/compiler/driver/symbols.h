@@ -11,7 +11,8 @@ namespace ccr::driver {
 using Names = std::set<std::string>;
 
 struct Definition {
-  bool is_weak = true;  // each one of that name
+  bool is_weak = true;        // each one of that name
+  bool may_be_inline = true;  // such a one has a section of its own
   bool is_thread_local = false;
   Names versions;  // "" stands for none
   std::string address;
