@@ -26,9 +26,7 @@ None of these has been shown to lose a reply or to give a wrong one. Each goes o
 - `recover --hosts` asks for a whole `--memory` of disk, and with `--all` counts the same room for every workload.
 - One search of a matcher's session's fills, or a Logon's doubt of them, can take 1,048,576 steps in a callback. A search took 65 to 70 ms, and a trader with a million unconfirmed fills can repeat it after 16 ms. It delays all others, and reorders nobody.
 - A command that founds a cluster would keep an unattended `apply` from taking an emptied one for new (bug 616).
-- A request that computes for up to 1 s, or waits for a lock, rings alarms while input waits. It may time out other clients, as in bug 1243.
 - `verify` compares only memory, so a replica whose held output differs passes.
-- In a guest, a program's weak function may lose to a shared library's, a library that `--as-needed` drops may run its constructors, and `dlsym(RTLD_DEFAULT)` may fail with no event.
 - A primary that was long cut off from its replicas, and goes on with no takeover, notices a gateway's death only 5 s later.
 - A gateway that is over 256 MiB behind, and still takes output, paces the guest for everybody.
 - A power cut between the check of a page that flipped on the primary and the witnesses' merge needs `recover --force`.
