@@ -84,7 +84,9 @@ TEST_F(Scenario, AfterAnOutageItLearnsWhichPeersHaveEnded) {
   world.fail_over(World::Fault::kPowerCut, 5s);
   leaver.habits.shuts_down_from = world.now();
   world.run_for(5s + 2ms);
-  EXPECT_EQ(world.service().count_unsettled(), 2);
+  EXPECT_EQ(world.service().unanswered().size(), 2);
+  ASSERT_TRUE(world.run_until([&] { return world.service().unanswered().empty(); }, 200ms));
+  EXPECT_EQ(world.service().count_unsettled(), 1) << "the leaver has answered, but its timer has backed off";
   ASSERT_TRUE(world.run_until([&] { return world.service().count_unsettled() == 0; }, 3s));
   EXPECT_TRUE(world.service().find(1)->has_input_ended());
   EXPECT_FALSE(world.service().find(2)->has_input_ended());

@@ -120,7 +120,7 @@ void AddressStream::announce(Client& client) {
 void AddressStream::follow_output(Client& client) {
   Connection& connection = client.connection;
   const tcp::Connection& socket = client.socket;
-  if (socket.taken() > client.taken)
+  if (socket.taken() > client.taken || connection.owes_credit())
     connection.on_taken(socket.taken() - std::exchange(client.taken, socket.taken()), now_);
   const uint64_t unsent = is_over(socket.phase()) ? 0 : socket.unsent();
   total_unsent_ += unsent - std::exchange(client.unsent, unsent);
@@ -175,7 +175,7 @@ void AddressStream::sweep() {
 // A peer has as long to answer as a gateway would have.
 void AddressStream::probe() {
   if (now_ - *began_ >= kRetireSilentAfter) {
-    for (const tcp::Connection* socket : service_->unsettled()) {
+    for (const tcp::Connection* socket : service_->unanswered()) {
       if (Client* client = find(socket->id()); client != nullptr && client->is_announced)
         disconnect(*client, "which did not answer after an outage");
     }

@@ -69,8 +69,12 @@ void Connection::on_taken(size_t bytes, Time now) {
   ration_.on_taken(bytes);
   if (!group_.is_paced_) return;
   state_.output_taken += static_cast<int64_t>(bytes);
-  if (state_.output_taken < int64_t{kLeastOutputCredit}) return;
-  push(EventKind::kCredit, data_of(static_cast<uint32_t>(std::exchange(state_.output_taken, 0))));
+  if (owes_credit())
+    push(EventKind::kCredit, data_of(static_cast<uint32_t>(std::exchange(state_.output_taken, 0))));
+}
+
+bool Connection::owes_credit() const {
+  return group_.is_paced_ && state_.output_taken >= int64_t{kLeastOutputCredit};
 }
 
 bool Connection::is_stalled(uint64_t unsent, Time now) const {

@@ -66,6 +66,7 @@ class Connection {
 
   void on_output(const Event& event);  // released, and before the guest's close
   void on_taken(size_t bytes, Time now);
+  bool owes_credit() const;  // as a successor may from the start. on_taken gives it
   void on_all_taken(Time now) { progressed_ = now; }
   Time progressed() const { return progressed_; }  // when the socket last took output, or had none to take
   uint64_t unread_answers(uint64_t unsent) const { return std::min(ration_.owed(), unsent); }

@@ -194,8 +194,8 @@ bool Connection::is_settled() {
   while (fill()) continue;
   if (is_over(phase())) return true;
   if (peer_ != Peer::kHeard) return false;
-  is_inherited_ =
-      !has_input_ended() && input_.size() < kWindow && is_after(gate_->peer_seq, ack_at(input_.end()));
+  is_inherited_ = !has_input_ended() && input_.size() + handshake_.mss < kWindow &&
+                  is_after(gate_->peer_seq, ack_at(input_.end()));
   return !is_inherited_;
 }
 

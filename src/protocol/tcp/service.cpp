@@ -83,10 +83,11 @@ size_t Service::count_unsettled() {
   return std::ranges::count_if(connections_, [](const auto& entry) { return !entry.second->is_settled(); });
 }
 
-std::vector<Connection*> Service::unsettled() {
+std::vector<Connection*> Service::unanswered() {
   std::vector<Connection*> found;
   for (const auto& [id, connection] : connections_) {
-    if (!connection->is_settled()) found.push_back(connection.get());
+    if (!connection->is_settled() && connection->peer_ != Connection::Peer::kHeard)
+      found.push_back(connection.get());
   }
   return found;
 }

@@ -46,7 +46,8 @@ class Service {
   // The inherited ones whose peers have yet to answer, or to resend what they have sent. The others show
   // whether they have ended (R7).
   size_t count_unsettled();
-  std::vector<Connection*> unsettled();
+  // The first kind of those. The others are alive, and may resend only as late as the outage was long.
+  std::vector<Connection*> unanswered();
 
   void set_ports(std::vector<uint16_t> ports) { ports_ = std::move(ports); }  // none at first
   void set_most_connections(size_t most) { most_connections_ = std::min(most, kMaxConnections); }
