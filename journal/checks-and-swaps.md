@@ -29,4 +29,12 @@ Room is not checked there, since the listing is stale by nature and the hosts de
 | `archive`'s hand-over, take-back and forget | Their checks are in the edit of `change_record` | |
 | `recover` | It swaps the revision that it planned from | It sets a rival aside whatever that one's revision, but keeps its copies. |
 
+## A move that lands late
+
+A tester ran `set --standby host2`, and 100 ms later `set --standby host1`, where the standby still was. The second exited with 0, and the first gave way and failed. But its request stood, so the standby ended on host2 while the record named host1, and a host with all three roles moves nothing back.
+
+The primary could drop a recruit when the names change. That needs the names in each request, since a plan passes through places that nobody has named, and hosts of 0.5.0 would ignore them. So the command that gives way sees its last move through, and then brings the copies to the new names. Only if it is killed meanwhile do they stay elsewhere, as after a failover.
+
+`drain` also failed if a workload was deleted while it moved. It now goes on.
+
 A record that names a host twice does no harm: one of the two copies stays elsewhere. So only a command that names hosts refuses it now.

@@ -142,8 +142,10 @@ class DrainCommand : public ClusterCommand {
     for (bool was_clear = false;; CCR_TRY(cluster.pause(kPassInterval))) {
       if (!CCR_TRY(cluster.directory->is_draining(host_))) return fail("its drain was undone meanwhile");
       const std::vector<Record> records = CCR_TRY(records_on(cluster, host_));
-      CCR_TRY(run_jobs(records.size(), parallel_, cluster.stop,
-                       [&](size_t index) { return evacuate(cluster, records[index]); }));
+      CCR_TRY(run_jobs(records.size(), parallel_, cluster.stop, [&](size_t index) {
+        const Result<> moved = evacuate(cluster, records[index]);
+        return moved || cluster.directory->is_deleted(records[index].spec.id) == true ? Result<>() : moved;
+      }));
       const Remains remains = CCR_TRY(find_remains(cluster, host_));
       // A copy that is filled looks like a spare for the moment until it is recorded.
       const bool is_clear = records.empty() && remains.awaited.empty();

@@ -18,6 +18,7 @@ class Mover {
 
   Result<bool> step(const WorkloadStatus& status) {
     CCR_TRY(check_new_names(status.record.spec));
+    if (Placement::of(status.record).satisfies(under_way_)) under_way_ = {};
     if (!status.is(control::State::kProtected) && !status.report.in_sync) return false;
     if (status.report.resync) return false;
     const Placement now = Placement::of(status.record);
@@ -35,31 +36,52 @@ class Mover {
     return false;
   }
 
+  // No request can be withdrawn. So the last is seen through, and the copies then go where they were named.
+  // NOLINTNEXTLINE(misc-no-recursion): only as deep as further commands name hosts
+  Result<> make_good() const {
+    if (!overruled_by_ || requests_ == 0) return {};
+    if (under_way_ != Placement()) std::ignore = move_copies(cluster_, *overruled_by_, under_way_);
+    return move_copies(cluster_, *overruled_by_, new_names_in(*overruled_by_));
+  }
+
  private:
+  Placement new_names_in(const protocol::Spec& spec) const {
+    Placement named = Placement::named_by(spec);
+    for (const protocol::Role role : kRoles) {
+      if (named[role] == named_[role]) named[role].clear();
+    }
+    return named;
+  }
+
   // Or it would undo what another command has reported as done.
-  Result<> check_new_names(const protocol::Spec& spec) const {
-    const Placement named = Placement::named_by(spec);
+  Result<> check_new_names(const protocol::Spec& spec) {
+    const Placement named = new_names_in(spec);
     for (const protocol::Role role : kRoles) {
       const std::string& host = named[role];
-      if (host.empty() || host == named_[role] || host == wanted_[role]) continue;
-      if (!wanted_[role].empty() || wanted_.has(host))
-        return fail("another command has named {} for the {} of {}", host, name_of(role), spec.name);
+      if (host.empty() || host == wanted_[role] || (wanted_[role].empty() && !wanted_.has(host))) continue;
+      overruled_by_ = spec;
+      return fail("another command has named {} for the {} of {}", host, name_of(role), spec.name);
     }
     return {};
   }
 
-  Result<> ask_for_next_move(const protocol::Record& record) const {
+  Result<> ask_for_next_move(const protocol::Record& record) {
     const std::vector<directory::HostInfo> hosts = CCR_TRY(cluster_.directory->hosts());
     const control::Move move = CCR_TRY(plan_moves(record.spec, Placement::of(record), wanted_, hosts)).at(0);
     const control::Client primary = cluster_.host(record.primary.address);
-    return move.role == protocol::Role::kPrimary ? primary.switchover(record.spec.id)
-                                                 : primary.replace(record.spec.id, move.role, move.target);
+    CCR_TRY(move.role == protocol::Role::kPrimary ? primary.switchover(record.spec.id)
+                                                  : primary.replace(record.spec.id, move.role, move.target));
+    under_way_ = {};
+    under_way_[move.role] = move.target;
+    return {};
   }
 
   const Cluster& cluster_;
   const Placement named_;
   const Placement& wanted_;
   Placement asked_at_;
+  Placement under_way_;  // the move that the primary has accepted, until that is seen done
+  std::optional<protocol::Spec> overruled_by_;
   Time next_request_{};
   int requests_ = 0;
   std::string refusal_;
@@ -67,11 +89,18 @@ class Mover {
 
 }  // namespace
 
+// NOLINTNEXTLINE(misc-no-recursion): as in make_good
 Result<> move_copies(const Cluster& cluster, const protocol::Spec& spec, const Placement& wanted) {
   Mover mover(cluster, spec, wanted);
-  const WorkloadStatus status = CCR_TRY(await(cluster, spec, "moved", std::bind_front(&Mover::step, &mover)));
-  say("{} is {}: primary {}, standby {}, witness {}", spec.name, name_of(status.report.state),
-      status.record.primary.host, status.report.standby, status.report.witness);
+  const Result<WorkloadStatus> status = await(cluster, spec, "moved", std::bind_front(&Mover::step, &mover));
+  if (!status) {
+    if (const Result<> mended = mover.make_good(); !mended)
+      return fail("{}, and its copies are not back there: {}", status.error().message,
+                  mended.error().message);
+    return tl::unexpected(status.error());
+  }
+  say("{} is {}: primary {}, standby {}, witness {}", spec.name, name_of(status->report.state),
+      status->record.primary.host, status->report.standby, status->report.witness);
   return {};
 }
 

@@ -7,7 +7,7 @@
 namespace ccr::cli {
 
 // Returns once they are there, and in sync. Fails if the workload comes to name hosts that `spec` does not,
-// and that stand against `wanted`.
+// and that stand against `wanted`. It then first takes back what its moves have done to those.
 Result<> move_copies(const Cluster& cluster, const protocol::Spec& spec, const Placement& wanted);
 
 }  // namespace ccr::cli

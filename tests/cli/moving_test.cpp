@@ -121,6 +121,44 @@ TEST_F(Moving, APlannedMoveGivesWayToHostsThatWereNamedMeanwhile) {
   EXPECT_EQ(error_of(cli::move_copies(cluster, record.spec, {.primary = "first"})), "");
 }
 
+TEST_F(Moving, AMoveThatWasAskedForBeforeItGaveWayIsTakenBack) {
+  const protocol::Member one = record.primary;
+  const protocol::Member other{.id = 2, .host = "second", .address = second.info.address};
+  const auto run_on = [&](const protocol::Member& primary, protocol::Member standby, const char* named) {
+    const auto stored = *must(etcd.directory->find("book"));
+    protocol::Record next = next_version(stored.record);
+    ++next.term;
+    next.spec.preferred_primary = named;
+    next.primary = primary;
+    standby.role = Role::kStandby;
+    next.replicas = {standby};
+    must(etcd.directory->swap(next, stored.revision));
+    return Result<>();
+  };
+  must(run_on(one, other, ""));
+  const std::array listed{must(directory::Registration::start(*etcd.directory, first.info)),
+                          must(directory::Registration::start(*etcd.directory, second.info))};
+  EXPECT_CALL(first, switchover)
+      .WillOnce([&](auto, auto) { return run_on(one, other, "first"); })  // and the move has yet to land
+      .WillOnce([&](auto, auto) { return run_on(other, one, "first"); });
+  EXPECT_CALL(second, switchover).WillOnce([&](auto, auto) { return run_on(one, other, "first"); });
+  const cli::Cluster cluster = must(cli::Cluster::open({.etcd = etcd.config, .secret_file = secret}));
+  EXPECT_THAT(error_of(cli::move_copies(cluster, record.spec, {.primary = "second"})),
+              HasSubstr("another command has named first for the primary"));
+}
+
+TEST_F(Moving, ADrainGoesOnPastAWorkloadThatIsDeletedMeanwhile) {
+  record = next_version(record);
+  record.primary.host = "book";
+  must(etcd.directory->swap(record, revision));
+  const auto listed = must(directory::Registration::start(*etcd.directory, second.info));
+  EXPECT_CALL(first, switchover).WillOnce([this](auto, auto) {
+    must(etcd.directory->remove(record.spec));
+    return Result<>();
+  });
+  EXPECT_EQ(error_from(cli::drain_command(), "drain"), "");
+}
+
 TEST_F(Moving, ADrainThatIsUndoneMeanwhileDoesNotCallItsHostDrained) {
   MockHost host(security, "book");
   const auto listed = must(directory::Registration::start(*etcd.directory, host.info));

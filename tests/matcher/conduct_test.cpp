@@ -107,6 +107,7 @@ TEST_F(Conduct, WhatASliceCannotTradeIsCanceledAndGetsFurtherWhenSentAgain) {
     venue.run_for(100ms);
   }
   EXPECT_THAT(buy(kDeep, "40=2|44=99999").back(), Has(fmt::format("39=1|14={}", kDeep - bought)));
+  EXPECT_EQ(count(maker.replies(), "150=F|32=1|39=2"), kDeep);
 }
 
 TEST_F(Conduct, AnOrderThatTakesTheLastOfAWholeSliceRests) {
