@@ -178,7 +178,7 @@ class ApplyCommand : public Command {
     if (json_) return say("{}", json_text(plan_json(plan), 2));
     for (const Blueprint& blueprint : plan.missing) {
       const protocol::Spec& spec = blueprint.spec;
-      say("create {}: {}, port {}, {}", spec.name, format_size(spec.heap_bytes), spec.port,
+      say("create {}: {}, {}, {}", spec.name, format_size(spec.heap_bytes), spec.claims().front(),
           fmt::join(spec.argv, " "));
     }
     for (const Blueprint& blueprint : plan.outdated)

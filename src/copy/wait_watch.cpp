@@ -46,6 +46,7 @@ void WaitWatch::on_message(protocol::GatewayId from, const protocol::Message& me
 void WaitWatch::on_own_input(protocol::GatewayId address, uint64_t end, Time now) {
   Gateway& own = gateways_[address];
   own.heard = now;
+  if (!own_replies_) own_replies_.emplace();
   on_input(own, end, own.end == 0 ? 1 : end - own.end, now);  // the first one's size is not known
 }
 
@@ -66,6 +67,7 @@ void WaitWatch::on_progress(protocol::Index last, protocol::Index released,
   for (; !held_.empty() && held_.front().index <= released; held_.pop_front()) {
     const Held& held = held_.front();
     for_replicas_.add(now - held.consumed, now, held.bytes);
+    if (own_replies_) own_replies_->add(now - held.arrived, now, held.bytes);
     peak_for_replicas_.add(now - held.consumed, now);
     longest_here_ = std::max(longest_here_, now - held.arrived);
   }
@@ -166,6 +168,7 @@ control::WaitReport WaitWatch::report(Time now) {
       report.reply = {gateway.waits.p50_us, gateway.waits.p99_us};
     report.oldest_us = std::max(report.oldest_us, gateway.waits.oldest_us);
   }
+  if (own_replies_) report.reply = quantiles_of(*own_replies_, now);
   const uint64_t here_us = report.guest.p50_us + report.replicas.p50_us;
   report.network_p50_us = report.reply.p50_us - std::min(here_us, report.reply.p50_us);
   for (const Stage stage : control::kStages) {

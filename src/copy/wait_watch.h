@@ -84,6 +84,7 @@ class WaitWatch {
   std::deque<Held> held_;
   RecentDurations for_guest_;
   RecentDurations for_replicas_;
+  std::optional<RecentDurations> own_replies_;  // at an address, where no gateway times them
   RecentPeak unread_{5s};
   Duration longest_here_{};  // since the last look
 

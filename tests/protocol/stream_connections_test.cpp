@@ -1,8 +1,9 @@
 // An address's connections in entries and checkpoints.
 #include <gtest/gtest.h>
 
+#include "base/file.h"
 #include "base/json.h"
-#include "protocol/streams/streams.h"
+#include "protocol/streams/address_stream.h"
 
 namespace ccr::protocol {
 namespace {
@@ -55,6 +56,22 @@ TEST(StreamConnections, DamageIsRefused) {
   EXPECT_FALSE(Streams::load(saved));
   update.connections = update.connections.slice(update.connections.view().first(20));
   EXPECT_FALSE(Streams().apply(entry_of(update), {}));
+}
+
+// Two entries that share one epoch's changes, and the checkpoint after them. Never rewrite it: add another.
+TEST(StreamConnections, SampleOfVersion1OpensWhole) {
+  const Path folder = Path(CCR_SAMPLES) / "address-v1";
+  const Bytes entries = read_file(folder / "entries", kMiB).value();
+  Streams applied;
+  for (Reader reader(entries); reader.remaining() > 0;)
+    ASSERT_TRUE(applied.apply(read_entry(reader).value(), {}));
+  ASSERT_TRUE(applied.decode_output());
+  const Streams loaded = Checkpoint::load(read_file(folder / "checkpoint", kMiB).value()).value().streams;
+  EXPECT_EQ(loaded.save(), applied.save());
+  const Stream& stream = loaded.live().at(address_stream_of({}));
+  EXPECT_EQ(stream.output.size(), 200);
+  EXPECT_EQ(stream.connections.records().size(), 3);
+  EXPECT_EQ(stream.connections.held_bytes(), 30);
 }
 
 // It reads the port as a number.

@@ -1,0 +1,71 @@
+# An address in place of gateways
+
+A client's connection ended at a gateway, and died with that machine. Now a workload may have an address that its primary's host serves. [address-tcp.md](address-tcp.md) has the part between the wire and a connection's bytes. This page has the part between those and replication.
+
+**It is not yet offered:** `ccr host --client-device` and `ccr create --address` work, but no help or page of the manual names them. The last section says what is missing.
+
+## The design
+
+**An address is one stream, like a gateway's, whose state is in the checkpoint.** So `Gateways` feeds the guest, blames a crash and closes an orphan's connections as before.
+
+| Part | Job |
+|---|---|
+| `protocol::Connection` | What one connection means to the guest: events, credit, turns and limits. Gateways use it too |
+| `protocol::AddressStream` | Turns a `tcp::Service` into events, and released output into its calls. No I/O |
+| `gateways_address.cpp` | Joins that stream to a primary, by calls and with no messages |
+| `copy::AddressServer` | Owns the `Edge`, on the copy's loop. A standby keeps its filter loaded |
+| `copy::ClientDevice` | Looks at the host's device ten times a second |
+
+- **The changes of the table ride in the last entry of an epoch,** because they count what the guest consumed in it. More than 512 KiB go ahead in entries that end no epoch. If TCP needs a commit while the guest closes none, the primary appends an empty epoch, one at a time.
+- **A record's input side is as of `consumed`, and its output side as of `confirmed`.** A successor delivers the output from there again. So an upgrade, which appends its new program's output to the stream, needed no change. Nor did merges, resyncs, restores or archives.
+- **The stream's id is a hash of the generation.** After a forced recovery the old stream is retired like a dead gateway, and its peers are reset. Backups never had streams, so `create --from` and `recover --as` start with no records, and take only the address that they are given.
+- **The sockets outlive a restart in place,** and the stream replays the input that no entry has consumed (R10). After a crash that loses the image, the standby runs one event an epoch for a second, while the clients send theirs again.
+- **After an outage only the clients that have left are read at first** (R7). The first version read all, and held the guest. But a stream keeps its order, so a request ran before the close of a client whose machine had vanished. The cluster test found that.
+- **A successor always outwaits the lease,** since no client takes a term.
+- **0.5.0 cannot read the spec:** the address stands in the place of the port's number. A new field would have been dropped by any old host that wrote the record. In etcd the record has format 3. A host and a gateway of 59e814cd ran beside it through a failover: they took no copy, no notary's seat and no port, and served a plain workload on the same port.
+- **The address is the claim,** under `/ccr/addresses/`, in the transaction that creates the record.
+
+## What lost
+
+| Option | Why |
+|---|---|
+| All input in the log, so that the table follows from it | A sixth more bytes, by estimate, where the rack needs fewer. Counts take about 3 bytes a request. Not built |
+| `gateway::Clients` whole, over an interface for sockets, with a ledger of parked input and kept output beside it | Written, and dropped before it ran. The ledger and TCP's rules both needed every count, and `Clients` keeps a backlog that a mark of confirmed output cannot see |
+| At a crash, park all input and rebuild the sockets | Input on its way would wait 200 ms at each crash, and the order of events would change between the two tries |
+| Read the sockets only on a release, or a tick later (`attempts/address-clocked-reads.patch`) | Less CPU, and a worse p99: see below |
+
+## Measurements
+
+`bench/rack --guests 3 --resident 128MiB --memory 1GiB --warm-up 2 --seconds 4 --witness-dir tmpfs`, on five cores of a machine whose load was 50 to 90. That is too noisy for more than a direction. Cells have the worst server's p99 in ms, and ccr's cores, for two rounds.
+
+| Arrangement | Steady | `--burst` |
+|---|---|---|
+| Two gateways | 13, 27; 1.7, 1.2 | 47, 87; 1.3, 1.3 |
+| **Address, reading at once** (`--gateways 0`) | 6, 15; 3.3, 2.3 | 43, 89; 3.0, 1.9 |
+| Address, reading on a release or after one tick | 12, 36; 2.3, 1.5 | 67, 89; 2.2, 1.8 |
+| The same, after four ticks | 10, 15; 2.4, 1.9 | 97, 129; 2.1, 1.8 |
+
+Reading at once makes many small epochs, so it takes up to twice the CPU. Twenty guests on a quiet machine may well choose otherwise.
+
+`tests/system/soak 120 --address --seed 7 --clusters 2` lost no connection and broke no promise. Its clients each have one request out.
+
+| Fault | Count | Median of the longest wait, ms | Worst |
+|---|---|---|---|
+| The primary is killed, frozen or cut off | 16 | 215 | 440 |
+| It dies silently | 9 | 212 | 434 |
+| Switchover | 4 | 32 | 42 |
+| Input crashes the guest | 4 | 124 | 995 |
+| All hosts and etcd lose power | 6 | 3,471 | 6,879 |
+
+With 400 sessions at 20,000 requests a second, the three kills that were read paused for 252 to 274 ms. A request that the dead host never committed waits for its sender's timer of 200 ms, so some client always does. The target is 200.
+
+## What is missing
+
+1. `ccr-sim` runs no workload with an address, so no mutation covers the join of `AddressStream` to a primary. Cluster tests and the soak do.
+2. A gateway exposes a copy whose disk went back (R8). An address does so only for a connection whose peer acknowledges too much, and it resets that one and serves on. `docs/promises.md` must say so.
+3. Slow peers' output is held in every replica's memory, up to 1 GiB, and neither spills nor counts in `MemoryBudget`.
+4. A standby whose client link has failed makes the workload `unprotected`, but is not replaced. A primary gives way only if its device loses its carrier or its address, and only to a ready standby.
+5. A halted workload answers no packet, so its clients retransmit until it goes on.
+6. `ccr set` cannot add, change or remove an address. There are no metrics of its clients, and no PROXY protocol.
+7. `bench/rack` keeps gateways as its default. Its hosts share two namespaces, so a packet passes the filters of all primaries, and it has no silent death. The 200 deaths in bursts have not been run.
+8. `copy::AddressServer::write` and `Gateways::take_updates` still copy a reply three times.
