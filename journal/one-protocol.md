@@ -31,9 +31,14 @@ One host that is gone for good costs `--force`.
 
 A host that the operator leaves out, that is off, and that no other disk names. And a rollback by less than the 100 ms by which 0.4.0's notes trailed its replies: no disk has a trace of those.
 
-## What is left to delete
+## Deleting the old one
 
 The old protocol's code stayed in `src` for one more release, though no copy used it. Deleting it removed about 1,100 lines from 100 files. What reads its records and files stays.
+
+That deletion took one rule too many, as a second reader found. It assumed that no primary runs under a record that names a bridge. But 0.4.0 kept an inherited bridge beside a witness on the primary's own host, and `recover --hosts` keeps both.
+The restored primary then released replies that the bridge lacked, while that could still be handed back in place of the witnesses. So a primary again swaps the bridge out first. `StoredBridge.ThatAWitnessHasOutrunLeavesTheRecordBeforeAnyReply` shows it.
+
+Each other test of `has_notaries` still runs: for a stored record, or for a copy that has seen no record yet.
 
 ## Tests
 

@@ -60,6 +60,24 @@ TEST_P(StoredBridge, IsHandedBackAndThenGoes) {
   EXPECT_TRUE(cluster.run_until([&] { return log->facts().destroyed; }, 10s));
 }
 
+// A primary of 0.4.0 kept an inherited bridge in the record beside a witness on its own host.
+TEST_P(StoredBridge, ThatAWitnessHasOutrunLeavesTheRecordBeforeAnyReply) {
+  Disk& home = *primary->disks.back();
+  leave_bridge();
+  Record next = descended_from(stored(), stored());
+  next.replicas = {{home.facts().member.id, Role::kWitness, primary->machine.name()}};
+  home.facts().destroyed = false;
+  home.write(next);
+  while (home.dirty()) home.sync(world.random);
+  primary->last_record = next;
+  cluster.etcd.put(next);
+  open();
+  ASSERT_TRUE(cluster.run_until([&, since = world.now()] { return cluster.last_reply > since; }, 20s));
+  EXPECT_FALSE(record().bridge);
+  expect_every_reply();
+  EXPECT_TRUE(cluster.run_until([&] { return log->facts().destroyed; }, 10s));
+}
+
 TEST_P(StoredBridge, AGatewayWithoutEtcdFollowsItThroughTheLapsedWitness) {
   leave_bridge();
   open();

@@ -32,7 +32,8 @@ void Membership::tick(Time now) {
   const auto may_change = [&](const Follower& one) { return !stays(one, now); };
   const Record& record = context_.record();
   const bool wants_renewal = context_.keeper.wants_renewal();
-  const bool is_stale = wants_renewal || release_.restarted_witness() != nullptr || floor_is_due(now);
+  const bool is_stale =
+      wants_renewal || record.bridge || release_.restarted_witness() != nullptr || floor_is_due(now);
   if ((!is_stale && std::ranges::none_of(followers_, may_change)) || !context_.keeper.can_propose(now))
     return;
 
@@ -195,6 +196,7 @@ bool Membership::propose(Set set, Time now) {
     follower->proposed = true;
     record.replicas.push_back(follower->member());
   }
+  record.bridge.reset();  // a witness and another host hold all that it does
   record.settled = true;
   for (Follower& one : followers_)
     one.leaving |= one.recorded && !record.has_replica(one.member().id) && cover.has_place_for(one.member());

@@ -38,8 +38,9 @@ const Follower* Release::restarted_witness(const Record& record) const {
 std::optional<Index> Release::held_by_all() const {
   const auto backs_replies = [&](const Record& record) {
     const auto is_elsewhere = [&](const Member& one) { return one.host != context_.self.host; };
-    return count_witnesses(record) > 0 && std::ranges::any_of(record.replicas, is_elsewhere) &&
-           restarted_witness(record) == nullptr;
+    // A bridge of 0.4.0 may be handed back for as long as a record names it.
+    return !record.bridge && count_witnesses(record) > 0 &&
+           std::ranges::any_of(record.replicas, is_elsewhere) && restarted_witness(record) == nullptr;
   };
   if (!holds_for_all_records(backs_replies)) return std::nullopt;
   Index held = second_disk_.cleared();
