@@ -83,6 +83,10 @@ Force does not excuse what goes wrong in the ending itself. Some operators will 
 
 A program that has written no file would lose everything. At first any write counted, but nearly every server writes its pid as it starts. So only a file that still has a name counts, if it was written after the start or is mapped for writing. A log of requests still passes for a save, and nothing can tell those apart.
 
+A call that ccr lacks failed an ending, but neither an earlier save nor a load (bug 1660). To count every such call would have HAProxy and lighttpd need force for life, for a timer and a pipe's size. So only calls on files count, and a failed `dlopen` or `iconv_open`. We counted `dlsym` at first, and Redis then needed force for its allocator's probe.
+
+`--file` could also overwrite the save that the ending had just made (bug 1661). To keep the program's file instead would ignore the flag, so that is a doubt too.
+
 An unasked `exit(0)` after a setback is a crash. Otherwise a client's `SHUTDOWN` would do what the operator's signal may not.
 
 `create --from -- PROGRAM` used to drop the memory with a warning. To demand force there always would excuse every load too. So it ends the backup's program as a restart does, and force gives the old behaviour.
@@ -99,6 +103,17 @@ It used to end the real program. Once a reply has followed a committed signal, n
 | **A restart with no successor** | It is the ending on a copy, followed by the path of a resize. The first two options, some 130 lines, are gone. `--force` sends the real signal |
 
 The hold had a second use: a copy with a peer had to end within its signal's epoch. Without it, every server that acts on a flag at its next tick would fail that. So the layer now reports when an ending program waits while a peer owes an answer, and no clock decides.
+
+### Other signals
+
+A handler of HUP or USR1 may exit too. If it does so in the signal's own callback and has written no file, that is a crash, which undoes the signal. memcached exits at its next tick, when no state without the signal is left.
+
+| Option | Why not, or why |
+|---|---|
+| Call the later exit a crash too | It would only halt with a memory that nothing can serve |
+| Try each signal on a copy first | Nothing tells when a copy has declined to end, and each reload would need room for an image |
+| Refuse every signal while the program has no file | It would end the kind, but each reload of a proxy would need force |
+| **Keep it, as any exit that the program chooses** | The operator has sent what that program's manual calls a shutdown |
 
 ### When a program has started
 

@@ -2,6 +2,10 @@
 // them.
 #pragma once
 
+#include <sys/mman.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
 #include <atomic>
 #include <csignal>
 #include <cstdint>
@@ -45,6 +49,7 @@ struct alignas(8) Refusal {
     kSetback = 24,
     kLastChildFailed,
     kAwaitsPeer,
+    kFileReplaced,  // by --file; its number in the bundle
   };
 
   Reason reason;
@@ -58,7 +63,19 @@ struct alignas(8) Refusal {
     using enum Reason;
     return reason == kMemory || reason == kFilesFull || reason == kNoRoomForChild ||
            reason == kNoDescriptor || reason == kNewProcess || reason == kSecondChild ||
-           reason == kSharedWithChild;
+           reason == kSharedWithChild || (reason == kSharedLibrary && detail != 2) ||
+           ((reason == kMissingCall || reason == kMissingVariant || reason == kNotInChild) &&
+            is_for_a_file());
+  }
+  bool is_for_a_file() const {  // its call
+    constexpr int kCalls[] = {
+        SYS_mmap,    SYS_mremap,          SYS_readv,     SYS_preadv,    SYS_preadv2,
+        SYS_pwritev, SYS_pwritev2,        SYS_sendfile,  SYS_splice,    SYS_vmsplice,
+        SYS_tee,     SYS_copy_file_range, SYS_fallocate, SYS_io_setup,  SYS_io_uring_setup,
+        SYS_openat2, SYS_memfd_create,    SYS_mknod,     SYS_mknodat,   SYS_renameat2,
+        SYS_symlink, SYS_symlinkat,       SYS_setxattr,  SYS_lsetxattr, SYS_fsetxattr};
+    if (call == SYS_mmap && (detail == PROT_EXEC || detail == MAP_HUGETLB)) return false;
+    return std::ranges::count(kCalls, call) != 0;
   }
   SaveRecord save_record() const { return static_cast<SaveRecord>(call); }  // of an ending
   bool operator==(const Refusal&) const = default;

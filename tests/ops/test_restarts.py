@@ -189,6 +189,34 @@ def test_a_load_that_was_refused_memory_needs_force_and_is_a_setback(scope, clus
         restart()
 
 
+def test_a_given_file_replaces_the_programs_own_only_by_force(scope, cluster, binaries, tmp_path):
+    (given := tmp_path / "etc").mkdir()
+    for name in "seed", "settings":
+        (given / name).write_text("lent")
+    port, restart = create_lone_server(cluster, binaries, "--file", given)
+    client = Client(scope, port)
+    for name in "etc/seed", "etc/made", "var/made":
+        client.ask(f"write {name}")
+
+    def refuses(flag, name):
+        with pytest.raises(Failure, match=f"made or changed, such as /{name}.*--force"):
+            restart("--file", flag)
+
+    refuses(given, "etc/seed")
+    (given / "seed").write_text("own")
+    (given / "made").mkdir()
+    refuses(given, "etc/made/")
+    (given / "made").rmdir()
+    (tmp_path / "var").write_text("lent")
+    refuses(tmp_path / "var", "var")
+    for name in "settings", "passwd":
+        (given / name).write_text("new")
+    restart("--file", given)
+    assert Client(scope, port).ask("read etc/settings") == "'new'"
+    restart("--force", "--file", tmp_path / "var")
+    assert Client(scope, port).ask("read var") == "'lent'"
+
+
 def test_a_signal_ends_it_only_if_its_copy_saves(scope, cluster, binaries):
     control, (port, restart) = cluster.control, create_threaded_server(cluster, binaries)
     notes(client := Client(scope, port), "end_late_with_a_child_without_memory")

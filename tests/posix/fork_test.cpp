@@ -105,7 +105,7 @@ TEST(Fork, ADaemonIsToldToStayInTheForeground) {
 
   ServerHost started;
   started.tell("daemon\n");
-  started.run_until_crash();
+  EXPECT_THAT(started.run_until_crash().reason, HasSubstr("would have ended unasked"));
   EXPECT_THAT(started.refusals(), ElementsAre(HasSubstr("foreground")));
 }
 

@@ -55,6 +55,24 @@ TEST(SaveRecord, NoLaterFileMendsASetback) {
     EXPECT_EQ(record_after({setback, "write_in_proc", "end_with_a_save"}), SaveRecord::kSetback) << setback;
 }
 
+TEST(SaveRecord, ARefusedCallIsASetbackIfASaveMayNeedIt) {
+  for (const char* setback :
+       {"lack_a_second_mapping", "lack_an_exchange", "lack_a_call_in_a_child", "lack_a_character_set"})
+    EXPECT_EQ(record_after({setback, "end_with_a_save"}), SaveRecord::kSetback) << setback;
+  EXPECT_EQ(record_after({"lack_what_no_save_needs", "end_with_a_save"}), SaveRecord::kClean);
+}
+
+TEST(SaveRecord, AnotherSignalEndsAProgramOnlyIfItHasAFile) {
+  ServerHost host(small_server());
+  host.play("exit_on_sighup");
+  host.push(EventKind::kSignal, kNoConnection, as_text(data_of(SIGHUP)));
+  EXPECT_THAT(host.run_until_crash().reason, HasSubstr("written no file"));
+  host.fail_over();
+  host.play("write_in_proc");
+  host.push(EventKind::kSignal, kNoConnection, as_text(data_of(SIGHUP)));
+  EXPECT_EQ(await_ending(host).back().save_record(), SaveRecord::kClean);
+}
+
 TEST(SaveRecord, IsToldAgainAfterAFailover) {
   ServerHost host(small_server());
   host.play("end_with_a_short_write");

@@ -9,6 +9,7 @@ namespace ccr::posix {
 namespace {
 
 void tell(channel::Refusal refusal) {
+  if (refusal.is_setback()) note_setback();
   Scratch& own = scratch();
   Scratch::Told* const end = own.told + std::min(own.told_count, std::size(own.told));
   Scratch::Told* told = std::ranges::find(own.told, end, refusal, &Scratch::Told::refusal);
@@ -27,9 +28,7 @@ void tell(channel::Refusal refusal) {
 }  // namespace
 
 long refuse(int error, Reason reason, uint32_t detail) {
-  const channel::Refusal refusal{reason, static_cast<uint16_t>(scratch().call), detail};
-  tell(refusal);
-  if (refusal.is_setback()) note_setback();
+  tell({reason, static_cast<uint16_t>(scratch().call), detail});
   return -error;
 }
 

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "channel/file_bundle.h"
+#include "posix/base/calls.h"
 #include "posix/descriptors/table.h"
 #include "posix/files/devices.h"
 #include "posix/files/tree.h"
@@ -15,6 +16,13 @@ extern "C" const char __executable_start[], __data_start[];
 
 namespace ccr::posix {
 namespace {
+
+constexpr std::pair<std::string_view, std::string_view> kSystemFiles[] = {
+    {"etc/hosts", "127.0.0.1 localhost ccr\n::1 localhost\n"},
+    {"etc/passwd", "root:x:0:0::/:\nguest:x:1000:1000::/:\nnobody:x:65534:65534::/:\n"},
+    {"etc/group", "root:x:0:\nguest:x:1000:\nnogroup:x:65534:\n"},
+    {"etc/protocols", "ip 0 IP\ntcp 6 TCP\nudp 17 UDP\nipv6 41 IPv6\n"},
+    {"etc/nsswitch.conf", "passwd: files\ngroup: files\nhosts: files\nservices: files\nprotocols: files\n"}};
 
 constinit Lazy<Map<String, Moment>> lent;
 
@@ -52,6 +60,37 @@ void import_file(std::string_view path, ByteView bytes) {
   (*lent)[String(path)] = provide(path).modified;
 }
 
+bool holds(const Contents& contents, ByteView bytes) {
+  if (contents.size() != bytes.size()) return false;
+  for (size_t done = 0; done < bytes.size(); done += kKiB) {
+    uint8_t stored[kKiB];
+    if (std::memcmp(stored, &bytes[done], contents.read(done, stored)) != 0) return false;
+  }
+  return true;
+}
+
+// Whether ccr or --file has put it there, and it has not changed since. Or it is a folder of only such.
+bool is_as_given(const String& path, const Node& node) {
+  if (node.is_folder())
+    return std::ranges::all_of(node.entries, [&](const auto& entry) {
+      return is_as_given(path + '/' + entry.first, *entry.second);
+    });
+  const auto given = lent->find(path);
+  if (given != lent->end()) return given->second == node.modified;
+  return std::ranges::any_of(kSystemFiles, [&](const auto& file) { return file.first == path; });
+}
+
+// A folder's name ends with a slash. The folders on the way to it have had their turn.
+bool would_replace_own_file(std::string_view name, ByteView bytes) {
+  const bool is_folder = name.ends_with('/');
+  const String path(name.substr(0, name.size() - (is_folder ? 1 : 0)));
+  const Place old = find_name(AT_FDCWD, path.c_str());
+  if (old.error != 0) return false;
+  const bool stays =
+      is_folder ? old.node->is_folder() : S_ISREG(old.node->mode) && holds(old.node->contents, bytes);
+  return !stays && !is_as_given(path, *old.node);
+}
+
 // From each folder that is given again. What the program has made or changed there is its own, and stays.
 void remove_withdrawn_files(const Map<String, Moment>& earlier) {
   for (const auto& [path, modified] : std::views::reverse(earlier)) {
@@ -87,12 +126,7 @@ void make_first_files(uintptr_t stack_bottom) {
                                    {"dev/stderr", open_log}}) {
     provide(path, S_IFCHR | DEFFILEMODE).open_device = open;
   }
-  store("etc/hosts", "127.0.0.1 localhost ccr\n::1 localhost\n");
-  store("etc/passwd", "root:x:0:0::/:\nguest:x:1000:1000::/:\nnobody:x:65534:65534::/:\n");
-  store("etc/group", "root:x:0:\nguest:x:1000:\nnogroup:x:65534:\n");
-  store("etc/protocols", "ip 0 IP\ntcp 6 TCP\nudp 17 UDP\nipv6 41 IPv6\n");
-  store("etc/nsswitch.conf",
-        "passwd: files\ngroup: files\nhosts: files\nservices: files\nprotocols: files\n");
+  for (const auto& [path, text] : kSystemFiles) store(path, text);
   // libc looks here for the first thread's stack, and to see whether a format is constant.
   const auto code = reinterpret_cast<uintptr_t>(__executable_start),
              data = reinterpret_cast<uintptr_t>(__data_start);
@@ -102,6 +136,16 @@ void make_first_files(uintptr_t stack_bottom) {
 }
 
 Map<String, Moment>& lent_paths() { return *lent; }
+
+void report_replaced_file() {
+  uint32_t number = 0;
+  bool is_found = false;
+  channel::visit_bundle(runtime::lent_files(), [&](std::string_view name, ByteView bytes) {
+    is_found = is_found || (name != channel::kDestinationsEntry && would_replace_own_file(name, bytes));
+    number += is_found ? 0 : 1;
+  });
+  if (is_found) report(Reason::kFileReplaced, number);
+}
 
 void import_lent_files() {
   Map<String, Moment> earlier = std::exchange(*lent, {});

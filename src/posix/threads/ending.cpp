@@ -52,13 +52,15 @@ void await_child() {
 // Many a server logs that its last save has failed, and ends all the same.
 void crash_after_a_setback() {
   if (!is_asked_to_end() && has_setback())
-    guest::die({"would have ended unasked, though ccr has denied it room, a descriptor or a child"});
+    guest::die({"would have ended unasked, though ccr has denied it what a save may need"});
 }
 
 [[noreturn]] void end_in_thread(Reason how, int number) {
   if (running_child() != 0 && is_asked_to_end()) await_child();
   if (!is_asked_to_end()) abandon_child();
   crash_after_a_setback();
+  if (!is_asked_to_end() && scratch().is_taking_signal && !root().holds_a_written_file())
+    guest::die({"would have ended on that signal, though it has written no file"});
   end(how, number);
   yield();
   __builtin_unreachable();

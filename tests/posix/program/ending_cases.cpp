@@ -1,7 +1,10 @@
 // Ways to crash some time after a request, and ways in which a last save may fail unnoticed.
 #include <arpa/inet.h>
+#include <dlfcn.h>
+#include <iconv.h>
 #include <poll.h>
 #include <semaphore.h>
+#include <sys/inotify.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/uio.h>
@@ -230,6 +233,27 @@ CASE(lack_a_descriptor_to_read) {
 }
 CASE(lack_a_pipe) {
   without_descriptors([] { pipe(std::array<int, 2>().data()); });
+}
+
+CASE(lack_a_second_mapping) {
+  const int file = open("mapped", O_CREAT | O_RDWR, 0600);
+  for (int times = 0; times < 2; ++times) std::ignore = mmap(nullptr, 1, PROT_READ, MAP_SHARED, file, 0);
+}
+CASE(lack_an_exchange) { renameat2(AT_FDCWD, "tmp", AT_FDCWD, "run", RENAME_EXCHANGE); }
+CASE(lack_a_call_in_a_child) {
+  in_a_child([] { pwritev(creat("saved", 0600), nullptr, 0, 0); }), wait(nullptr);
+}
+CASE(lack_a_character_set) { std::ignore = iconv_open("UTF-8", "KOI8-R"); }
+
+CASE(lack_what_no_save_needs) {
+  std::ignore = mmap(nullptr, 1, PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  inotify_init();
+  std::ignore = dlsym(RTLD_NEXT, "pthread_create");  // as jemalloc does
+  socket(AF_INET, SOCK_DGRAM, 0);
+}
+
+CASE(exit_on_sighup) {
+  std::signal(SIGHUP, [](int) { _exit(0); });
 }
 
 CASE(write_nothing_that_lasts) {
