@@ -3,8 +3,8 @@
 
 A server quits on USR1, as memcached does. Trigger: it does so only at its next tick, and not at once.
 """
-from lab import main
-from posix_lib import Line, ask, build
+from lab import main, until
+from posix_lib import Line, build
 
 SERVER = r"""
 static int count, tick_ms;
@@ -26,9 +26,9 @@ static void handle(int fd, char* line) { reply(fd, "%d", count += !strcmp(line, 
 
 def scenario(lab, trigger):
     lab.create(memory="64MiB", program=[build(lab, SERVER), 9000, 1000 if trigger else 0])
-    assert (client := Line())("put") == "1"
+    assert Line()("put") == "1"
     code, _ = lab.ccr("signal", "kv", "USR1")
-    if client.read() == "CLOSED" and ask("count", seconds=3) != "1":
+    if until(lambda: "has exited" in lab.status()["reason"], 5):
         return f"a confirmed count is gone after `ccr signal kv USR1`, which exited with {code}"
 
 
