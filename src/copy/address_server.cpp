@@ -33,9 +33,10 @@ Result<AddressStream::Peer> as_peer(const Result<net::SocketAddress>& resolved) 
 
 }  // namespace
 
-AddressServer::AddressServer(Services& services, net::Loop& loop, const protocol::Spec& spec)
+AddressServer::AddressServer(Services& services, net::Loop& loop, const protocol::Spec& spec, Note note)
     : services_(services),
       loop_(loop),
+      note_(std::move(note)),
       name_(spec.name),
       address_(protocol::tcp::Subnet::parse(spec.address)) {}
 
@@ -72,7 +73,7 @@ bool AddressServer::read(protocol::Node& node, Time now) {
     if (!is_attached_) lead(node, *primary);
     if (now - sound_at_ >= kGiveWayAfter && primary->switch_over(now)) {
       sound_at_ = now;
-      warn("giving way, since it cannot serve its address: " + problem_);
+      note_("giving way, since it cannot serve its address: " + problem_);
     }
   }
   if (!edge_) return false;
@@ -117,8 +118,8 @@ Time AddressServer::write(protocol::Node& node, Time now) {
   if (!is_started_ && stream_->may_start()) start(now);
   Time due = edge_->tick(now);
   for (const protocol::tcp::Tuple& peer : edge_->service().take_rollbacks())
-    warn(fmt::format("reset the client at {}, which has seen output that this copy lacks",
-                     peer.peer.text(peer.peer_port)));
+    note_(fmt::format("reset the client at {}, which has seen output that this copy lacks",
+                      peer.peer.text(peer.peer_port)));
   if (primary != nullptr && stream_->wants_commit(now) && primary->may_commit_connections()) return now;
   if (!is_started_ && stream_->may_start()) due = std::min(due, now + kRetryInterval);
   return stream_->has_work() ? now : std::min(due, stream_due_);

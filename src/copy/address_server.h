@@ -11,7 +11,9 @@ namespace ccr::copy {
 
 class AddressServer final : private protocol::AddressEnvironment {
  public:
-  AddressServer(Services& services, net::Loop& loop, const protocol::Spec& spec);
+  using Note = std::function<void(const std::string&)>;  // for `ccr events`
+
+  AddressServer(Services& services, net::Loop& loop, const protocol::Spec& spec, Note note);
 
   bool read(protocol::Node& node, Time now);  // returns whether there is new input
   Time write(protocol::Node& node, Time now);
@@ -37,6 +39,7 @@ class AddressServer final : private protocol::AddressEnvironment {
 
   Services& services_;
   net::Loop& loop_;
+  const Note note_;
   const std::string name_;
   const Result<protocol::tcp::Subnet> address_;
   std::optional<edge::Reservation> reservation_;  // while there is no edge

@@ -82,7 +82,7 @@ void Copy::use_memory(std::shared_ptr<image::Image> image) {
   auto storage = std::make_unique<MemoryStorage>(services_, spec_, std::move(image));
   memory_ = storage.get();
   storage_ = std::move(storage);
-  if (spec_.has_address()) address_.emplace(services_, loop_, spec_);
+  if (spec_.has_address()) address_.emplace(services_, loop_, spec_, std::bind_front(&Copy::note, this));
 }
 
 Result<> Copy::start_guest(std::shared_ptr<image::Image> image, const std::string& files_hash) {
