@@ -37,6 +37,7 @@ class SecondDisk {
   bool has_image_on_one_disk() const;
   // How far the logs on other disks than that witness's go. Nothing if none can go on.
   std::optional<Index> logged_beside(const Follower& witness, const Set& set, Time now) const;
+  bool can_log_beside(const Follower& witness, Time now) const;
   bool can_log(const Follower& follower) const;
   bool has_own_disk_failed(Time now) const;
   bool can_log_here(Time now) const { return stopgap_.can_go_on(holding_) && !has_own_disk_failed(now); }
