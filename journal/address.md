@@ -61,11 +61,11 @@ With 400 sessions at 20,000 requests a second, the three kills that were read pa
 
 ## What is missing
 
-1. `ccr-sim` runs no workload with an address, so no mutation covers the join of `AddressStream` to a primary. Cluster tests and the soak do.
+1. `ccr-sim` runs no workload with an address, so no mutation covers the join of `AddressStream` to a primary. Cluster tests and the soak do, and `tests/tcp/address_stream_test.cpp` has the stream by itself.
 2. A gateway exposes a copy whose disk went back (R8). An address does so only for a connection whose peer acknowledges too much, and it resets that one and serves on. `docs/promises.md` must say so.
 3. Slow peers' output is held in every replica's memory, up to 1 GiB, and neither spills nor counts in `MemoryBudget`.
 4. A standby whose client link has failed makes the workload `unprotected`, but is not replaced. A primary gives way only if its device loses its carrier or its address, and only to a ready standby.
 5. A halted workload answers no packet, so its clients retransmit until it goes on.
 6. `ccr set` cannot add, change or remove an address. There are no metrics of its clients, and no PROXY protocol.
 7. `bench/rack` keeps gateways as its default. Its hosts share two namespaces, so a packet passes the filters of all primaries, and it has no silent death. The 200 deaths in bursts have not been run.
-8. `copy::AddressServer::write` and `Gateways::take_updates` still copy a reply three times.
+8. A reply is still copied three times on its way to a socket: twice in `Gateways::take_updates`, and once into its connection.
