@@ -89,6 +89,26 @@ Seed 13390 then hung. A FIN had left while the socket was still resending inheri
 
 A test on the real kernel once seemed to show an ACK before its commit. It had looked at the wrong record: two SYNs that wait for a neighbour's answer swap places in one run of sixteen.
 
+## On the whole cluster
+
+`tests/posix/debian/by-address` serves Debian's servers at an address. Each client kept its one connection. These are the longest waits in ms, of two faults of each kind, or one for `ordermatch`. The clients have one request in flight, so most are their own first or second timeout.
+
+| Server | Kill | Silent death, freeze or cut | Power cut of all |
+|---|---|---|---|
+| Redis, also under `redis-benchmark` with 50 clients | 249 | 239 | 3,317 |
+| Mosquitto with TLS, over IPv6 | 220 | 472 | 3,441 |
+| QuickFIX's `executor` | 241 | 455 | 3,585 |
+| QuickFIX's `ordermatch` | 235 | 228 | 2,557 |
+
+An echo server with a `main` then met random faults, restores and resizes among them, under short connections, resets, slow readers and 1% loss. That found two bugs where the stream meets the records. Both needed an outage, and a client that is in mid-transfer.
+
+- **Live clients were reset five seconds after an outage.** They had answered the probe, but had yet to resend, because their timers had backed off. Only a peer that has not answered is now ended. Forged ICMP errors would make Linux undo its backoff, but they break a client that has set `IP_RECVERR`, so I did not try them.
+- **A guest never wrote again.** Its credit was held back while the peers were probed, the next successor inherited the debt, and paid it only when the socket took more output. None was left.
+
+After those fixes, over 60 further faults lost and hung nothing.
+
+An IPv6 failover in a cluster's first two seconds took 2.4 s. The kernel asks for a neighbour from its link-local address when a packet's source is not its own, and that address was still tentative. With a wait of four seconds before the start, it was gone. A device without such an address is now refused, but a tentative one still passes.
+
 ## Not shown
 
 - Any other kernel. The features used are all in Linux 5.19, but an older verifier may object.

@@ -114,6 +114,10 @@ Result<> Device::can_serve(const tcp::Subnet& address) const {
         return own.prefix == address.prefix && address.contains(own.ip);
       }))
     return fail("{} has no address in the subnet of {}", name, address.text());
+  // The kernel asks for a neighbour from that address, if a packet's source is not the host's own.
+  const auto is_link_local = [](const tcp::Subnet& own) { return own.ip.is_link_local(); };
+  if (!address.ip.is_v4() && std::ranges::none_of(addresses, is_link_local))
+    return fail("{} has no link-local IPv6 address", name);
   return {};
 }
 

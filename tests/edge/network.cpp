@@ -44,7 +44,7 @@ Network::Network(bool is_v6) : is_v6_(is_v6), home_(current_namespace()) {
                              "echo 1 >/proc/sys/net/ipv4/conf/all/rp_filter; "
                              "ip address add {1} dev {0}; ip link set {0} up",
                              kDevice, address(machine + 1).text()));
-    while (!inside(machine, [] { return Device::find(kDevice)->has_carrier; }))
+    while (!inside(machine, [this] { return Device::find(kDevice)->can_serve(address(100)).has_value(); }))
       std::this_thread::sleep_for(1ms);
   }
 }

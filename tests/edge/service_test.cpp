@@ -260,6 +260,10 @@ TEST_P(Served, ADeviceSaysWhyItCannotServe) {
   EXPECT_THAT(reason(tcp::Subnet::parse("10.8.0.5/24").value()),
               testing::HasSubstr("no address in the subnet"));
   EXPECT_THAT(reason(network_->address(2)), testing::HasSubstr("own address"));
+  if (GetParam()) {
+    network_->run(machine_, "ip address flush dev eth0 scope link");
+    EXPECT_THAT(reason(network_->address(100)), testing::HasSubstr("link-local"));
+  }
   network_->run(Network::kSwitch, "ip link set port1 down");
   ASSERT_TRUE(run_until([&] { return !device(machine_).has_carrier; }));
   EXPECT_THAT(reason(network_->address(100)), testing::HasSubstr("carrier"));

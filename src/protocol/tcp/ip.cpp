@@ -37,7 +37,7 @@ bool Ip::is_v4() const { return std::equal(kV4Prefix.begin(), kV4Prefix.end(), b
 bool Ip::is_unicast() const {
   const uint8_t first = wire()[0];
   if (is_v4()) return first != 0 && first != 127 && first < 224;
-  return first != 0 && first != 0xff && !(first == 0xfe && (bytes[1] & 0xc0) == 0x80);
+  return first != 0 && first != 0xff && !is_link_local();
 }
 
 std::string Ip::text() const {

@@ -15,6 +15,7 @@ struct Ip {
   static Ip from_wire(ByteView bytes);             // 4 or 16 of them
   ByteView wire() const { return ByteView(bytes).last(is_v4() ? 4 : 16); }
   bool is_v4() const;
+  bool is_link_local() const { return bytes[0] == 0xfe && (bytes[1] & 0xc0) == 0x80; }  // in IPv6
   bool is_unicast() const;  // and neither loopback nor link-local in IPv6
   std::string text() const;
   std::string text(uint16_t port) const;  // 10.0.5.17:9000 or [fd00::17]:9000

@@ -15,10 +15,11 @@ from harness.local_cluster import GATEWAYS
 
 CLIENTS = 4
 SAVED_KEYS = 100_000
+server_ip = GATEWAYS[0]  # or the workload's own address
 
 
 def connect(port, context=None):
-    link = socket.create_connection((GATEWAYS[0], port), 60)
+    link = socket.create_connection((server_ip, port), 60)
     link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     link = context.wrap_socket(link, server_hostname="localhost") if context else link
     return link, link.makefile("rb")
