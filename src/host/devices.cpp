@@ -70,9 +70,6 @@ class Walk {
     return true;
   }
 
-  Devices devices;
-
- private:
   // Returns whether it is news.
   bool add_device(const std::string& number, std::set<std::string>& found) {
     const std::string whole = whole_disk(number);
@@ -85,6 +82,9 @@ class Walk {
     return true;
   }
 
+  Devices devices;
+
+ private:
   void add_devices_in(const Path& folder, std::set<std::string>& found) {
     for (const Path& link : list_directory(folder).value_or(std::vector<Path>()))
       add_device(first_line(link / "dev"), found);
@@ -149,6 +149,26 @@ Result<Devices> find_devices(const std::vector<Path>& folders, const KernelFiles
   walk.devices.own = walk.whole_disk(number_of(*first));
   walk.devices.lower.erase(walk.devices.own);
   return std::move(walk.devices);
+}
+
+void name_devices(const Devices& devices, directory::HostInfo& host, const KernelFiles& kernel) {
+  const std::string boot = first_line(kernel.boot_id);
+  if (boot.empty()) return;
+  const auto in_full = [&](const std::string& device) { return boot + " " + device; };
+  host.device = in_full(devices.own);
+  std::ranges::transform(devices.lower, std::back_inserter(host.lower_devices), in_full);
+  std::ranges::transform(devices.behind_loops, std::back_inserter(host.behind_loops), in_full);
+}
+
+void look_beneath_older_host(directory::HostInfo& host, const KernelFiles& kernel) {
+  if (!host.version.starts_with("0.5.")) return;
+  const std::string prefix = first_line(kernel.boot_id) + " ";
+  if (!host.device.starts_with(prefix)) return;
+  Walk walk(kernel);
+  walk.devices.own = host.device.substr(prefix.size());
+  walk.add_device(walk.devices.own, walk.devices.lower);
+  walk.devices.lower.erase(walk.devices.own);
+  name_devices(walk.devices, host, kernel);
 }
 
 }  // namespace ccr::host

@@ -6,8 +6,6 @@
 #include <sys/file.h>
 #include <unistd.h>
 
-#include <fstream>
-
 #include "archive/feed.h"
 #include "backup/links.h"
 #include "base/heap.h"
@@ -65,21 +63,6 @@ Result<Fd> claim_data_folder(const Services& services) {
   return lock;
 }
 
-// A device's name holds only on one kernel, and until it reboots.
-Result<> name_devices(const Services& services, directory::HostInfo& host) {
-  CCR_TRY(make_private_directory(services.data));
-  const Devices devices =
-      CCR_TRY(find_devices({services.data, services.witness_folder(), services.data / "stopgaps"}));
-  std::string boot;
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
-  if (boot.empty()) return {};
-  const auto in_full = [&](const std::string& device) { return boot + " " + device; };
-  host.device = in_full(devices.own);
-  std::ranges::transform(devices.lower, std::back_inserter(host.lower_devices), in_full);
-  std::ranges::transform(devices.behind_loops, std::back_inserter(host.behind_loops), in_full);
-  return {};
-}
-
 Result<directory::HostInfo> identify(const Services& services) {
   const Options& options = services.options;
   directory::HostInfo host{.name = options.name,
@@ -91,7 +74,9 @@ Result<directory::HostInfo> identify(const Services& services) {
                            .memory_capacity = services.memory.capacity(),
                            .uplink_capacity = options.uplink_bytes_per_second,
                            .version = options.version};
-  CCR_TRY(name_devices(services, host));
+  CCR_TRY(make_private_directory(services.data));
+  name_devices(CCR_TRY(find_devices({services.data, services.witness_folder(), services.data / "stopgaps"})),
+               host);
   if (host.has_role(Role::kPrimary) || host.has_role(Role::kStandby)) CCR_TRY(channel::check_kernel());
   return host;
 }

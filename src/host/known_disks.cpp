@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/json.h"
+#include "host/devices.h"
 #include "notary/roster.h"
 #include "witness/frame.h"
 
@@ -46,7 +47,7 @@ Chores::Chore keep_known_disks(const Path& data, notary::Roster& roster) {
     Time next_try{};
   };
   const auto progress = std::make_shared<Progress>(Progress{load_known_disks(data)});
-  roster.track_disks(progress->saved);
+  roster.track_disks(progress->saved, [](directory::HostInfo& host) { look_beneath_older_host(host); });
   const auto step = [&roster, data, progress](const std::stop_token&) {
     const uint64_t listings = roster.listings();
     DiskMap disks = roster.disk_map();

@@ -22,7 +22,9 @@ class Roster {
   std::vector<protocol::Notary> spares(const protocol::Record& record);
   std::string address_of(const protocol::Notary& notary);
   std::vector<std::string> candidates(const protocol::Record& record);  // hosts' addresses, the best first
-  void track_disks(directory::DiskMap known);  // before the first refresh; a command has no need to
+  // Before the first refresh; a command has no need to. `complete` adds to each entry what its host left out.
+  void track_disks(directory::DiskMap known, std::function<void(directory::HostInfo&)> complete);
+  bool lacks_answers() { return listing()->lacks_answers; }
   directory::DiskMap disk_map();
   directory::DiskVariety disk_variety() { return listing()->disks.variety(); }
   protocol::SharedDisks shared_disks(const protocol::Record& record);
@@ -59,6 +61,7 @@ class Roster {
   std::atomic<uint64_t> listings_ = 0;
   std::atomic<bool> is_wanted_ = false;
   std::atomic<bool> tracks_disks_ = false;
+  std::function<void(directory::HostInfo&)> complete_;  // if it does
   Time next_refresh_{};
 };
 

@@ -82,6 +82,21 @@ TEST_F(Devices, AVolumeOnAMirrorIsAllThatLiesBeneath) {
   EXPECT_THAT(find({root_}).lower, ElementsAre("800:0", "800:16", "900:0"));
 }
 
+TEST_F(Devices, OlderHostsOnTwoVolumesOfOneDiskShareIt) {
+  add_device("sda", "800:0");
+  write("boot", "this");
+  const auto older_host = [&](const std::string& boot, const std::string& number) {
+    add_device("dm-" + number, number);
+    add_slave("dm-" + number, "sda");
+    directory::HostInfo host{.version = "0.5.0", .device = boot + " " + number};
+    host::look_beneath_older_host(host, {root_ / "block", root_ / "mounts", root_ / "boot"});
+    return host;
+  };
+  const directory::HostInfo first = older_host("this", "900:1");
+  EXPECT_TRUE(first.shares_disk_with(older_host("this", "900:2")));
+  EXPECT_FALSE(first.shares_disk_with(older_host("another", "900:3")));
+}
+
 TEST_F(Devices, ALoopDeviceLeadsToItsFileEvenIfThatWasDeleted) {
   add_device("loop0", here_.number);
   for (const char* file : {"/proc/version", "/proc/image (deleted)"}) {
