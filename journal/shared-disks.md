@@ -38,6 +38,7 @@ The simulator's observer now rebuilds each released entry without a whole disk, 
 So sharing is believed at once, and being apart only of processes that answer with the boot that is listed. That takes at most ten requests, once in a host's life. Until they answer, the listing is believed while it lasts.
 
 A file alone does not help a host that is new or wiped, or was idle while the other disk was there. So hosts publish what they know, and a witness's host learns it too.
+That still left a cluster in which every host was idle: only copies asked for the listing, so a disk that died before the first `create` had never been seen, and replies rested on one. Now a host looks as it starts. If every host that it greets looked too, a fleet's start would cost 17 listings a host, so only those look that know less than the newcomer.
 The price is that going back to one disk needs all hosts stopped at once. Replies are waiting then anyway.
 
 A primary used to hear of a new host's disk up to a second after its witness had joined. Now it reads the entries of the record's hosts before a swap that names a new witness or boot. A takeover by the standby reads nothing more.
@@ -45,6 +46,7 @@ A primary used to hear of a new host's disk up to a second after its witness had
 ## What lies beneath a folder
 
 A host publishes every layer, not only the lowest. The last release names only the top one, so during an upgrade two hosts on one logical volume would otherwise look like two disks, and be remembered so.
+That was not enough for two old hosts on two volumes of one disk: the first new host remembered them as two disks, and after the last one's upgrade no reply came. Not to believe old hosts would bring bug 606 back while the one with a real second disk restarts. So a new host walks down from an old one's device, if they share a kernel. A subvolume or a dataset has no such path, so those clusters must stop all hosts to upgrade.
 
 Loop devices are both: two images on one disk die together, and yet tests and trials use them as disks, because they can be cut off singly.
 Never looking behind them misses a real case. Always looking makes such a cluster one of a single disk, where two hosts in one image are not kept apart. So they count as disks only where there are no two real ones.

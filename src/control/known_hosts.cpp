@@ -6,7 +6,7 @@
 namespace ccr::control {
 
 Result<HostNames> ask_known_hosts(const net::Security& security, const std::string& address,
-                                  const HostNames& add) {
+                                  const HostNames& add, directory::DiskVariety variety) {
   constexpr Duration kAnswerLimit = 3s;
   const net::Address host = CCR_TRY(net::Address::parse(address));
   Result<net::BlockingLink> link =
@@ -14,7 +14,8 @@ Result<HostNames> ask_known_hosts(const net::Security& security, const std::stri
   if (!link && link.error().code == EACCES && link.error().message.ends_with("no such copy"))
     return HostNames();
   if (!link) return tl::unexpected(link.error());
-  CCR_TRY(link->send_json({{"add", add}, {"forget", HostNames()}}));  // a host before 0.6.0 needs the field
+  // A host before 0.6.0 needs "forget".
+  CCR_TRY(link->send_json({{"add", add}, {"forget", HostNames()}, {"variety", variety}}));
   const Json answer = CCR_TRY(link->receive_json());
   return reading_json("the answer from " + address,
                       [&]() -> Result<HostNames> { return answer.get<HostNames>(); });

@@ -9,11 +9,13 @@
 #include "base/json.h"
 #include "host/services.h"
 #include "net/blocking_link.h"
+#include "notary/roster.h"
 
 namespace ccr::host {
 namespace {
 
 using control::HostNames;
+using directory::DiskVariety;
 
 constexpr const char* kFileName = "known-hosts";
 constexpr size_t kMostIntroductions = 16;
@@ -45,6 +47,7 @@ HostNames KnownHosts::add(const HostNames& more) {
 
 // It reads the list only once it is on it. So of two hosts that start together, one sees the other. It
 // introduces itself at every start, since hosts before 0.6.0 may have been told to forget it.
+// A host with no copy has no other cause to look at disks, and would miss one that comes and goes.
 Result<> KnownHosts::meet_listed_hosts(const std::stop_token& stop) {
   const std::string& self = services_.options.name;
   std::vector<directory::HostInfo> others = CCR_TRY(services_.directory.hosts());
@@ -53,14 +56,16 @@ Result<> KnownHosts::meet_listed_hosts(const std::stop_token& stop) {
   HostNames listed;
   for (const directory::HostInfo& host : others) listed.insert(host.name);
   add(listed);
+  notary::Roster& roster = services_.notaries.roster();
+  if (roster.disk_variety() != DiskVariety::kDisks || roster.lacks_answers()) CCR_TRY(roster.refresh());
   std::ranges::shuffle(others, std::mt19937_64(random_id()));
   others.resize(std::min(others.size(), kMostIntroductions));
   for (const directory::HostInfo& host : others) {
     if (stop.stop_requested()) return fail("interrupted");
-    CCR_TRY(control::ask_known_hosts(services_.security, host.address, {self}));
+    CCR_TRY(control::ask_known_hosts(services_.security, host.address, {self}, roster.disk_variety()));
   }
   add({self});
-  return {};
+  return roster.lacks_answers() ? fail("a host has not answered for its disk") : Result<>();
 }
 
 Result<> KnownHosts::save() {
@@ -73,8 +78,12 @@ Result<> KnownHosts::save() {
 
 void KnownHosts::serve(net::BlockingLink& link) {
   std::ignore = link.receive_json().and_then([&](const Json& request) {
-    return reading_json("the request",
-                        [&] { return link.send_json(add(request.at("add").get<HostNames>())); });
+    return reading_json("the request", [&]() -> Result<> {
+      const HostNames names = add(request.at("add").get<HostNames>());
+      notary::Roster& roster = services_.notaries.roster();
+      if (request.value("variety", DiskVariety::kOne) > roster.disk_variety()) CCR_TRY(roster.refresh());
+      return link.send_json(names);
+    });
   });
 }
 

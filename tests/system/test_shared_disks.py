@@ -51,6 +51,13 @@ def test_nothing_makes_hosts_forget_the_disk_that_is_away(start_cluster):
     store.count()
 
 
+def test_hosts_with_no_copy_learn_of_a_second_disk(start_cluster):
+    cluster = start_cluster(hosts=4)
+    remount(cluster, {"host3": own_disk(cluster)})
+    for host in PRIMARY, STANDBY, WITNESS:
+        wait_for(f"{host} to learn", (cluster.folder(host) / "known-disks").exists, PATIENCE)
+
+
 def test_a_resize_puts_no_second_witness_on_the_first_ones_disk(start_cluster):
     cluster = start_cluster(hosts=3)
     remount(cluster, {STANDBY: own_disk(cluster)})
