@@ -5,4 +5,5 @@
 - **Cause:** Without `--until`, the archive's end counted as the end of the time that was asked for.
 - **Fixed:** That time ends now, and is judged like any other. It is no filter, or a reader whose clock is behind would drop the newest replies.
 - **Price:** The command waits for a running archiver, up to 35 s if the workload is idle. A deleted workload's trail needs `--until` to exit with 0.
-- **Tests:** `Times.OfATrailWithNoEndGoUpToNow` and `test_keep_removes_only_what_is_older`.
+- **A first miss:** It gave up at once on an archive whose end was overdue, though its archiver had just come back. It now waits until the log has also not grown for 5 s.
+- **Tests:** `Times.OfATrailWithNoEndGoUpToNow`, `test_keep_removes_only_what_is_older` and `test_replies_waits_for_an_archiver_that_is_back`.

@@ -194,11 +194,15 @@ Result<> await_time(const Archive& archive, UnixMicros time, const std::stop_tok
   constexpr Duration kPollInterval = 200ms;
   constexpr Duration kSlack = 5s;
   constexpr Duration kLimit = 1min;
+  archive::Number newest = 0;
+  Time grew = Clock::now();  // an archiver that has been away is overdue until it has caught up
   for (const Time limit = Clock::now() + kLimit; Clock::now() < limit;) {
     const LogHeader last = CCR_TRY(archive.last_readable()).header;
+    if (std::exchange(newest, last.number) != last.number) grew = Clock::now();
     const UnixMicros now = std::chrono::system_clock::now().time_since_epoch() / 1us;
     const bool is_overdue = now - (last.mark_interval() + kSlack) / 1us > last.end_time();
-    if (last.covers(time) || is_overdue || time > now + kSlack / 1us) break;
+    const bool has_stopped = is_overdue && Clock::now() - grew > kSlack;
+    if (last.covers(time) || has_stopped || time > now + kSlack / 1us) break;
     show_progress("waiting for the archiver to reach " + format_timestamp(time));
     if (!sleep_unless_stopped(kPollInterval, stop)) return fail("interrupted");
   }

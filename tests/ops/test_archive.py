@@ -177,6 +177,19 @@ def test_keep_removes_only_what_is_older(scope, binaries, tmp_path, cluster):
         restored_count(scope, cluster, url, "--until", "2020-01-01T00:00:00+01:00")
 
 
+def test_replies_waits_for_an_archiver_that_is_back(scope, binaries, tmp_path, cluster):
+    client, vault = Client(scope, create(cluster, "kv", binaries / "ccr-kv")), tmp_path / "vault"
+    archiver = start_archiver(scope, cluster, tmp_path, "kv", "--to", vault)
+    await_base(archiver)
+    stop_archiver(archiver)
+    client.ask("INCR n")
+    assert "the archive ends at" in trail(cluster, vault / "kv")[1].stderr  # once it is overdue
+    archiver.restart()
+    await_archive(cluster)
+    sent, done = trail(cluster, vault / "kv")
+    assert (list(sent.values()), done.returncode) == ([b":1\r\n"], 0), done.stderr
+
+
 def test_a_forced_recovery_begins_a_history_and_a_namesake_is_refused(scope, binaries, tmp_path):
     cluster = LocalCluster(scope, binaries / "ccr", tmp_path, ["--hosts", 3])
     control, url = cluster.control, tmp_path / "vault/kv"
