@@ -43,12 +43,13 @@ It costs a third link. With Debian's archives on a busy machine, a link with SQL
 - **`--cref` does not name the winner.** It lists every definer first, in no useful order. The map's sections do.
 - **A dynamic program has parts of libc.** It has a copy of `environ` under two names, only one of which is relocated, and `atexit` from `libc_nonshared.a`. The first check refused five of Debian's fourteen servers for those, and none of our small cases.
 - **The order of the arguments is not the loader's.** With `-levent_extra -levent_core -levent`, the linker leaves `libevent_core` to be loaded last.
-- **`objcopy` exits with 0 on Clang's archives for LTO,** and changes nothing. Those and thin ones are now always linked whole, so that a shared name is a clash.
+- **`objcopy` exits with 0 on Clang's archives for LTO,** and changes nothing. Those are now always linked whole, so that a shared name is a clash. Thin ones, which Meson makes, are copied into ordinary ones first.
+- **Counting all inline code of one name as the same.** A function's is, but its `static` variable is state. With `-fvisibility=hidden` in the program, or in a library with a thin or LTO archive, a static link merged counters that the loader keeps apart: 123 for 112. The libraries' copies now get another name. An LTO archive's cannot, and are refused.
 
 ## What is left
 
 - A library in `/usr/lib` is linked whole only if it has constructors and that works. Debian's archives often need libraries that their users do not name.
-- Inline functions of C++ with one name count as the same, even where two modules hide theirs. With `-ffunction-sections` or LTO, any weak function of C++ passes for one.
+- In an archive for LTO, inline functions of one name count as the same, even where two modules hide theirs. So do its variables, if its `.so` is stripped. With `-ffunction-sections` or LTO, any weak function of C++ passes for one.
 - A `--wrap` catches libc's own calls, in the guest only.
 - `-Wl,-init` is a flag of the `.so`, of which its archive knows nothing.
 

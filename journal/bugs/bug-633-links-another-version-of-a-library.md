@@ -18,7 +18,7 @@ That left an old `.a` file beside a new plain `.so`. Nothing in the two files sa
 
 Use one file. The program is linked with the guest's archive of each library outside `/usr/lib`, and a line says so. An old archive then gives an old program, which its own tests show. We had turned this down once, because both would run old code, but that holds for any static link.
 
-If that link fails, or an archive is written between the two links, the program is linked as asked and `create` refuses it. The note of fingerprints went, and `create`'s search for changed libraries with it (bugs 634 and 861).
+If that link fails, or an archive is written between the two links, the program is linked as asked and `create` refuses it. The note of fingerprints is [still needed](bug-634-meson-leaves-old-code-inside.md).
 
 The price: the program no longer follows a new `.so`, and a module that it loads by `dlopen` may bring in a second copy of the library.
 

@@ -7,6 +7,7 @@
 #include <sys/syscall.h>
 
 #include <algorithm>
+#include <sstream>
 
 #include "base/file.h"
 #include "channel/cpu_names.h"
@@ -38,15 +39,16 @@ struct GuestNote {
   uint32_t connect = kAbsent;
 };
 
-std::optional<ByteView> find_note(ByteView elf, std::span<const Elf64_Phdr> segments,
-                                  const std::string& name) {
+std::optional<ByteView> find_note(ByteView elf, std::span<const Elf64_Phdr> segments, const std::string& name,
+                                  std::optional<uint32_t> type = std::nullopt) {
   for (const Elf64_Phdr& segment : segments) {
     if (segment.p_type != PT_NOTE) continue;
     for (Reader notes = reader_at(elf, segment.p_offset, segment.p_filesz); notes.remaining() > 0;) {
       const auto note = notes.fixed<Elf64_Nhdr>();
       const std::string_view found = as_text(notes.raw(round_up(note.n_namesz, 4))).substr(0, note.n_namesz);
       const ByteView description = notes.raw(round_up(note.n_descsz, 4));
-      if (notes.ok() && found == name + '\0') return description.first(note.n_descsz);
+      if (notes.ok() && found == name + '\0' && type.value_or(note.n_type) == note.n_type)
+        return description.first(note.n_descsz);
     }
   }
   return std::nullopt;
@@ -155,6 +157,27 @@ Result<> check_for_gaps(const Inspection& found) {
   return {};
 }
 
+std::optional<Bytes> read_library(const Path& library) {
+  std::error_code ignored;
+  if (!is_regular_file(library, ignored)) return std::nullopt;
+  Result<Bytes> contents = read_file(library, 4 * kGiB);
+  return contents ? std::optional(std::move(*contents)) : std::nullopt;
+}
+
+// An installation may strip a library or change its search path. Its build id stays.
+ByteView identity_of(ByteView library) {
+  const auto segments = list_segments(library).value_or(std::vector<Elf64_Phdr>());
+  return find_note(library, segments, ELF_NOTE_GNU, NT_GNU_BUILD_ID).value_or(library);
+}
+
+bool is_installed_with(const Path& program, const Path& library, ByteView contents) {
+  return std::ranges::any_of(
+      std::array{".", "../lib", "../lib64", "../lib/x86_64-linux-gnu"}, [&](const char* folder) {
+        const auto installed = read_library(program.parent_path() / folder / library.filename());
+        return installed && std::ranges::equal(identity_of(*installed), identity_of(contents));
+      });
+}
+
 }  // namespace
 
 Result<ByteView> find_guest(ByteView file) {
@@ -162,6 +185,26 @@ Result<ByteView> find_guest(ByteView file) {
   if (const std::optional<ByteView> reason = find_note(file, segments, compiler::kFailureNote))
     return fail("{}", as_text(*reason));
   return find_note(file, segments, compiler::kGuestNote).value_or(file);
+}
+
+// A release that was copied out of its build folder stays good, whatever is built there later.
+Result<> check_libraries(ByteView file, const Path& path) {
+  const std::vector<Elf64_Phdr> segments = CCR_TRY(list_segments(file));
+  std::istringstream note{
+      std::string(as_text(find_note(file, segments, compiler::kLibrariesNote).value_or(ByteView())))};
+  std::string linked_as, library;
+  std::getline(note, linked_as, '\0');
+  std::error_code ignored;
+  for (uint64_t linked = 0; note >> linked && std::getline(note.ignore(), library, '\0');) {
+    const std::optional<Bytes> current = read_library(library);
+    if (current && compiler::fingerprint(as_text(*current)) != linked &&
+        (equivalent(path, linked_as, ignored) || is_installed_with(path, library, *current)))
+      return fail(
+          "its library {} has changed since the guest inside it was linked. Remove the program, and build it "
+          "again",
+          library);
+  }
+  return {};
 }
 
 Result<ProgramInfo> inspect_program(ByteView elf) { return CCR_TRY(inspect(elf)).program; }

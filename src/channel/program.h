@@ -10,6 +10,9 @@ namespace ccr::channel {
 // returned as it is.
 Result<ByteView> find_guest(ByteView file);
 
+// Fails if a build has renewed a shared library and left the program, whose guest then has the old code.
+Result<> check_libraries(ByteView file, const Path& path);
+
 inline constexpr std::string_view kForkAdvice =
     "a guest has one child at a time, for work on files. Run it in the foreground, and if it saves by fork, "
     "give it a --memory of four times its data";

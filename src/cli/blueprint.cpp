@@ -149,7 +149,9 @@ Result<Blueprint> BlueprintMaker::make(Spec spec, std::vector<std::string> comma
   CCR_TRY(check_settings(spec));
   if (!programs_.contains(path)) {
     const Blob file(CCR_TRY(read_file(path, control::kMaxProgramSize)));
-    const Result<ByteView> guest = channel::find_guest(file.view());
+    const Result<ByteView> guest = channel::check_libraries(file.view(), path).and_then([&] {
+      return channel::find_guest(file.view());
+    });
     if (!guest) return fail("{} cannot be a guest: {}", path.string(), guest.error().message);
     programs_[path] = {file.slice(*guest), sha256_hex(*guest), channel::usable_cpu_features(*guest)};
   }

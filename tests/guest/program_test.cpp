@@ -36,7 +36,8 @@ TEST(Program, ANativeOneGivesItsGuestOrWhyItHasNone) {
   };
   EXPECT_EQ(as_text(must(channel::find_guest(sample("guest")))), "the guest");
   EXPECT_EQ(channel::find_guest(sample("failure")).error().message, "the reason");
-  EXPECT_EQ(as_text(must(channel::find_guest(sample("libraries")))), "the guest");
+  EXPECT_THAT(channel::check_libraries(sample("libraries"), "/bin/true").error().message,
+              HasSubstr("/bin/sh has changed"));
   EXPECT_EQ(must(channel::find_guest(probe())).size(), probe().size());
 }
 

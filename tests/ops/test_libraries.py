@@ -48,6 +48,13 @@ PRIVATE = r"""in_cxx; FLAGS="$FLAGS -fvisibility=hidden"
     library tax "int rate(); $SHOWN int tax() { return rate(); } | $(rate 2)"
     program "$(rate 3) int fee(), tax(); int answer() { return 100 * fee() + 10 * tax() + rate(); }" \
         "$PWD"/libfee.so "$PWD"/libtax.so"""
+COUNTERS = r"""in_cxx; count='inline int count() { static int calls; return ++calls; }'
+    counting() { library $1 "$count $SHOWN int $1() { return count(); }"; }
+    FLAGS="$FLAGS $THEIRS" counting fee; FLAGS="$FLAGS $THEIRS" counting tax
+    program "$count int fee(), tax(); int answer() {
+        static int own = count(), first = fee(), second = tax(); return 100 * own + 10 * first + second; }" \
+        -lfee -ltax $OWN"""
+HIDDEN = "=-fvisibility=hidden;"
 UNUSED = """library fees "int rate; int fee() { return rate; }"
     library unused "extern int rate; $EARLY begin() { rate = 5; }"
     """
@@ -125,6 +132,10 @@ ALIKE = {
     ),
     "lto": (LTO + PLAIN, "1"),
     "thin": ("ARCHIVE=rcT;" + PLAIN, "1"),
+    "thin-private-names": ("ARCHIVE=rcT;" + PRIVATE, "123"),
+    "inline-variable-of-the-program": (f"OWN{HIDDEN} {COUNTERS}", "112"),
+    "thin-inline-variable": (f"ARCHIVE=rcT THEIRS{HIDDEN} {COUNTERS}", "111"),
+    "lto-inline-variable": (LTO + COUNTERS, "123"),
 }
 
 NEWER = "eval $FEES; echo 'int fee() { return 2; }' >new.c; mkdir new; $CC -fPIC -shared new.c -o"
@@ -139,7 +150,8 @@ REFUSED = {
     ),
     "hidden": ("OWN=-fvisibility=hidden;" + OVERRIDDEN, "name rate is defined twice"),
     "versions": (VERSIONS + TWICE, "name rate is defined twice"),
-    "thin-private-names": ("ARCHIVE=rcT;" + PRIVATE, "multiple definition"),
+    "lto-inline-variable": (f"{LTO} THEIRS{HIDDEN} {COUNTERS}", "each have their own variable"),
+    "lto-inline-variable-of-the-program": (f"{LTO} OWN{HIDDEN} {COUNTERS}", "each have their own variable"),
     "lto-private-names": (LTO + PRIVATE, "multiple definition"),
     "overridden-with-a-constructor": ('MORE="| $EARLY begin() {}";' + OVERRIDDEN, CLASH),
     "wrapped": (
@@ -172,6 +184,7 @@ REFUSED = {
     ),
 }
 FOR_CLANG = {"constructors", "private-names", "as-needed", "dlsym", "lto", "weak-lto", "lto-private-names"}
+FOR_CLANG |= {"inline-variable-of-the-program", "lto-inline-variable"}
 
 
 @pytest.fixture
@@ -234,3 +247,20 @@ def test_an_archive_that_changes_during_the_link_is_refused(cluster, builder):
     script = r"""eval $FEES; printf '#!/bin/sh\ntouch libfees.a; exec "$@"' >toucher; chmod +x toucher
         program "$USER" -lfees -wrapper ./toucher"""
     assert "libfees.a changed while it was linked" in refusal(cluster, builder("racing", script)[0])
+
+
+def test_a_program_that_its_build_has_left_behind_is_refused(scope, cluster, builder):
+    """Meson links a program again only if its library's exports change."""
+    script = """eval $FEES; program "$USER" -lfees; release() { mkdir $1; cp program libfees.so $1; }
+        release first; library fees "int fee() { return 2; }"
+        release stale; release stripped; strip stripped/*"""
+    folder = builder("rebuilt", script)[0].parent
+    for place in ".", "stale", "stripped":
+        assert "libfees.so has changed" in refusal(cluster, folder / place / "program"), place
+    assert ask_workload(scope, cluster, folder / "first/program") == "1"
+
+
+def test_so_is_one_that_was_linked_before_its_archive(cluster, builder):
+    script = f"""{NEWER} libfees.so; program "$USER" -lfees
+        $CC -fPIC -c new.c; rm libfees.a; $AR rc libfees.a new.o"""
+    assert "libfees.a has changed" in refusal(cluster, builder("early", script)[0])

@@ -112,6 +112,29 @@ class Comparison {
     return std::nullopt;
   }
 
+  // An opaque archive's names stay as they are, so its copy of an inline variable would merge with any other.
+  std::optional<std::string> why_shared(const Library& opaque) const {
+    std::vector<std::pair<Owner, Names>> others{{{&program_.module()}, program_.variables()}};
+    for (const Library* library : program_.loaded())
+      others.emplace_back(Owner{&library->module, library}, read_symbols(library->shared).variables);
+    for (const std::string& name : read_symbols(opaque.shared).variables) {
+      const auto found = opaque.of_archive.defined.find(name);
+      if (found == opaque.of_archive.defined.end() || !found->second.is_weak) continue;
+      const auto keeper = [&](const Module& user) {
+        return user.dynamic.defined.contains(name) ? program_.first_exporter(name) : &user;
+      };
+      for (const auto& [other, variables] : others) {
+        if (variables.contains(name) && has_own(other, name) &&
+            keeper(*other.module) != keeper(opaque.module))
+          return opaque.shared.string() + " and " + other.describe() + " each have their own variable " +
+                 name +
+                 ", which a static link would merge. Build that library without -flto, or export the "
+                 "variable from both";
+      }
+    }
+    return std::nullopt;
+  }
+
  private:
   // Nothing for the compiler's own parts and ccr's, which stand in for the system's on purpose.
   std::optional<Owner> owner_of(const std::string& file) const {
@@ -169,6 +192,10 @@ std::optional<std::string> why_bound_otherwise(const std::string& map, const Sub
     for (const auto check : {&Comparison::why_differs, &Comparison::why_merged, &Comparison::why_wrapped}) {
       if (std::optional<std::string> reason = (comparison.*check)(name, mapped)) return reason;
     }
+  }
+  for (const Library* library : link.program.loaded()) {
+    if (!library->is_opaque) continue;
+    if (std::optional<std::string> reason = comparison.why_shared(*library)) return reason;
   }
   return std::nullopt;
 }

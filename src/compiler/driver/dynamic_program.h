@@ -13,6 +13,7 @@ class DynamicProgram {
 
   const Module& module() const { return module_; }
   bool defines(const std::string& name) const;  // whether or not it exports that
+  const Names& variables() const { return symbols_.variables; }
 
   // In the order of the loader's search. It leaves out those that --as-needed has dropped.
   const std::vector<const Library*>& loaded() const { return loaded_; }

@@ -28,26 +28,55 @@ bool is_private(const std::string& name, const Module& library, const DynamicPro
   return !library.references.contains(name) && std::ranges::all_of(exported->second.versions, is_hidden);
 }
 
+// The libraries share one copy of such an inline function or variable, and the program has another.
+Names hidden_by_program(const Libraries& libraries, const DynamicProgram& program) {
+  Names hidden;
+  for (const Library& library : libraries) {
+    for (const auto& [name, definition] : library.of_archive.defined) {
+      if (definition.may_be_inline && library.module.dynamic.defined.contains(name) &&
+          program.defines(name) && !program.module().dynamic.defined.contains(name))
+        hidden.insert(name);
+    }
+  }
+  return hidden;
+}
+
+// objcopy takes no thin archive.
+bool gather_members(const Path& thin, const std::string& copy, const TemporaryFolder& folder) {
+  const Outcome listing = run_quietly({"ar", "t", absolute(thin)});
+  std::istringstream lines(listing.output);
+  Words members;
+  for (std::string line; std::getline(lines, line);) members.push_back(line);
+  return listing.status == 0 &&
+         run_quietly({"ar", "qcs", copy, "@" + folder.write("members", join_words(members))}).status == 0;
+}
+
 }  // namespace
 
 void keep_names_private(Libraries& libraries, const DynamicProgram& program, const TemporaryFolder& folder) {
-  const Names borrowed = borrowed_by_archives(libraries);
+  const Names borrowed = borrowed_by_archives(libraries), hidden = hidden_by_program(libraries, program);
   for (Library& library : libraries) {
     const std::string suffix = std::to_string(library.places.front());
-    Words names;
-    std::ostringstream renames;
-    for (const auto& [name, definition] : library.of_archive.defined) {
-      if (borrowed.contains(name) || !is_private(name, library.module, program)) continue;
-      names.push_back(name);
-      renames << name << ' ' << name << ".private." << suffix << '\n';
+    std::map<std::string, std::string> endings;  // by name
+    for (const std::string& name : hidden) {
+      if (library.of_archive.defined.contains(name) || library.of_archive.used.contains(name))
+        endings[name] = ".of_libraries";
     }
-    if (names.empty() || library.is_opaque) continue;
+    for (const auto& [name, definition] : library.of_archive.defined) {
+      if (!borrowed.contains(name) && is_private(name, library.module, program))
+        endings[name] = ".private." + suffix;
+    }
+    if ((endings.empty() && !library.is_thin) || library.is_opaque) continue;
+    std::ostringstream renames;
+    for (const auto& [name, ending] : endings) renames << name << ' ' << name << ending << '\n';
     const std::string copy = folder.path(suffix + "-" + library.archive.filename().string());
-    const Words command{"objcopy", "--redefine-syms", folder.write("renames", renames.view())};
-    library.is_opaque = run_quietly(command + Words{library.archive, copy}).status != 0;
+    const Words command{"objcopy", "--redefine-syms", folder.write("renames", renames.view()),
+                        library.is_thin ? copy : library.archive.string(), copy};
+    library.is_opaque = (library.is_thin && !gather_members(library.archive, copy, folder)) ||
+                        run_quietly(command).status != 0;
     if (library.is_opaque) continue;
     library.linked = copy;
-    for (const std::string& name : names) library.of_archive.defined.erase(name);
+    for (const auto& [name, ending] : endings) library.of_archive.defined.erase(name);
   }
 }
 

@@ -78,6 +78,27 @@ std::string note_assembly(const std::string& name, const std::string& contents_f
   return text.str();
 }
 
+Path output_of(const Arguments& arguments) {
+  Path output = "a.out";
+  for (const Argument& argument : arguments) {
+    if (argument.kind == Kind::kOption && argument.text.starts_with("-o"))
+      output = argument.value.value_or(argument.text.substr(2));
+  }
+  return output;
+}
+
+// A build that counts on the loader, as Meson does, renews a library and leaves the program as it was.
+std::string libraries_note(const Path& output, const DynamicProgram& program) {
+  std::ostringstream note;
+  note << absolute(output).string() << '\0';
+  for (const Library* library : program.loaded()) {
+    if (!library->is_own) continue;
+    for (const Path& file : {library->shared, library->archive})
+      note << compiler::fingerprint(read_text(file).value_or("")) << ' ' << absolute(file).string() << '\0';
+  }
+  return note.str();
+}
+
 class ProgramLink {
  public:
   ProgramLink(const Toolchain& tools, const Words& words, const Arguments& arguments)
@@ -181,11 +202,15 @@ class ProgramLink {
     Arguments arguments = substitution.apply(arguments_, Scope::kOwnLibraries, folder_);
     std::erase_if(arguments, is_for_another_linker);
     const std::string exports = folder_.write("exports", list_of_exports(substitution.program));
+    const std::string libraries =
+        folder_.write("libraries", libraries_note(output_of(arguments_), substitution.program));
+    const std::string notes = note_assembly(compiler::kGuestNote, folder_.path("guest")) +
+                              note_assembly(compiler::kLibrariesNote, libraries);
     const Outcome outcome =
         link_quietly(Words{"-Wl,--start-group"} + spell(arguments) +
                      Words{"-Wl,--push-state,--as-needed", "-lstdc++", "-lm", "-Wl,--pop-state,--end-group",
                            "-fuse-ld=bfd", "-Xlinker", "--export-dynamic-symbol-list=" + exports} +
-                     assemble("note", note_assembly(compiler::kGuestNote, folder_.path("guest"))));
+                     assemble("note", notes));
     std::string archives, notices;
     for (const Library* library : substitution.program.loaded()) {
       if (!library->is_own) continue;

@@ -58,7 +58,8 @@ Library read_library(const std::vector<Path>& trace) {
                   .linked = archive};
   std::string magic;
   std::getline(std::ifstream(archive), magic);
-  library.is_opaque = magic == "!<thin>" || library.of_archive.are_of_lto;
+  library.is_thin = magic == "!<thin>";
+  library.is_opaque = library.of_archive.are_of_lto;
   for (const Path& file : trace) {
     if (library.module.dynamic.defined.empty() && library.module.references.empty() && is_shared(file))
       library.module = read_module(file);

@@ -16,7 +16,8 @@ struct Library {
   Symbols of_archive;
   std::vector<size_t> places;  // the arguments that name it
   Path linked;                 // the archive, or a copy by private_names.h
-  // It is thin, or for LTO. So its names cannot be changed, and a link's map does not show which code is its.
+  bool is_thin = false;        // it only names its members' files
+  // As one for LTO is. Its names cannot be changed, and a link's map does not show which code is its.
   bool is_opaque = false;
 };
 using Libraries = std::vector<Library>;

@@ -1,6 +1,7 @@
 #include "compiler/driver/symbols.h"
 
 #include <algorithm>
+#include <array>
 #include <sstream>
 
 namespace ccr::driver {
@@ -10,6 +11,12 @@ std::pair<std::string, std::string> split_version(const std::string& symbol) {
   const size_t at = symbol.find('@');
   const std::string version = at == std::string::npos ? "" : symbol.substr(symbol.rfind('@') + 1);
   return {symbol.substr(0, at), version == "Base" ? "" : version};
+}
+
+bool is_writable(const std::string& section) {
+  return std::ranges::any_of(std::array{".bss", ".data", ".tbss", ".tdata"},
+                             [&](const char* kind) { return section.starts_with(kind); }) &&
+         !section.starts_with(".data.rel.ro");
 }
 
 // Only that format of nm's has both the binding and the type.
@@ -24,6 +31,7 @@ Symbols list_symbols(const Words& file) {
     if (fields.size() < 4 || fields[2].size() != 1) continue;
     const auto [name, version] = split_version(fields[0]);
     const auto is_any_of = [&](std::string_view letters) { return letters.find(fields[2]) != letters.npos; };
+    if (is_writable(fields.back())) symbols.variables.insert(name);
     if (is_any_of("Uvw")) {
       symbols.used.insert(name);
       if (!is_any_of("U")) symbols.used_weakly.insert(name);

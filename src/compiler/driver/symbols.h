@@ -21,6 +21,7 @@ struct Definition {
 struct Symbols {
   std::map<std::string, Definition> defined;  // global ones, and the names of section groups
   Names local;
+  Names variables;  // those of both kinds that a program can write
   Names used;
   Names used_weakly;  // also in `used`
   bool are_of_lto = false;
