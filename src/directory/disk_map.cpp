@@ -27,8 +27,21 @@ bool has_two_disks(const Hosts& hosts, DiskVariety variety) {
   return false;
 }
 
+// A host of 0.5.0 names only its topmost device, so it may share what lies beneath with any of its machine.
+Hosts with_hidden_disks(Hosts hosts) {
+  const auto boot_of = [](const HostInfo& host) { return host.device.substr(0, host.device.find(' ')); };
+  std::set<std::string> boots;
+  for (const HostInfo& host : hosts) {
+    if (has_disk(host) && host.version == "0.5.0") boots.insert(boot_of(host));
+  }
+  for (HostInfo& host : hosts) {
+    if (boots.contains(boot_of(host))) host.lower_devices.push_back(boot_of(host));
+  }
+  return hosts;
+}
+
 DiskVariety variety_of(const Hosts& hosts) {
-  if (has_two_disks(hosts, DiskVariety::kDisks)) return DiskVariety::kDisks;
+  if (has_two_disks(with_hidden_disks(hosts), DiskVariety::kDisks)) return DiskVariety::kDisks;
   return has_two_disks(hosts, DiskVariety::kLoopDevices) ? DiskVariety::kLoopDevices : DiskVariety::kOne;
 }
 
@@ -81,9 +94,10 @@ DiskVariety DiskMap::variety_with(const Hosts& hosts) const {
 
 Hosts DiskMap::hosts_to_ask(const Hosts& listed) const {
   const DiskVariety variety = variety_with(listed);
+  const bool may_learn = variety_with(with_hidden_disks(listed)) != variety_;
   Hosts asked;
   for (const HostInfo& host : listed) {
-    if (variety_ == variety || (!has_disk(host) && host.known_variety <= variety_)) continue;
+    if (!may_learn || (!has_disk(host) && host.known_variety <= variety_)) continue;
     const DiskVariety before = variety_with(asked);
     asked.push_back(host);
     if (asked.size() > kHostsToAsk && variety_with(asked) == before) asked.pop_back();
@@ -100,7 +114,7 @@ Hosts DiskMap::hosts_to_ask(const Hosts& listed) const {
 
 // A host that is away may be on the disk of any whom it has shared with.
 void DiskMap::learn(const Hosts& listed, const Hosts& answered) {
-  variety_ = variety_with(answered);
+  variety_ = variety_with(with_hidden_disks(answered));  // it is for good, so it takes proof
   const DiskVariety variety = variety_with(listed);
   const std::vector<Group> present = group_by_disk(listed, variety, 2);
   std::vector<Group> next = present;

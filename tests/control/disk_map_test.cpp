@@ -67,6 +67,28 @@ TEST_F(Disks, AnEntryFromBeforeARebootMakesNoSecondDisk) {
   EXPECT_FALSE(see({on("a", "rebooted"), on("b", "rebooted")}).has_another);
 }
 
+HostInfo of_last_release(const std::string& name, const std::string& device) {
+  HostInfo host = on(name, device);
+  host.version = "0.5.0";
+  return host;
+}
+
+TEST_F(Disks, AHostThatIsNotYetUpgradedProvesNoSecondDiskOnItsMachine) {
+  const HostInfo first = on("a", "boot volume1", {"boot disk"});
+  EXPECT_TRUE(see({first, of_last_release("b", "boot volume2")}).has_another);
+  EXPECT_FALSE(see({first, on("b", "boot volume2", {"boot disk"})}).has_another);
+
+  Hosts looped{on("a", "boot loop1", {}, {"boot disk"}), on("b", "boot loop2", {}, {"boot disk"}),
+               of_last_release("c", "boot loop3")};
+  EXPECT_FALSE(see(looped).count_as_one("a", "b"));
+  looped.back() = on("c", "boot loop3", {}, {"boot disk"});
+  EXPECT_FALSE(see(looped).count_as_one("a", "b"));
+
+  looped.push_back(of_last_release("d", "elsewhere disk"));
+  see(looped);
+  EXPECT_TRUE(see({}).count_as_one("a", "b"));
+}
+
 TEST_F(Disks, HostsPartOnlyOnceBothAnswer) {
   see({on("a", "1"), on("b", "1"), on("c", "1"), on("d", "2")});
   EXPECT_TRUE(see({on("a", "3"), on("b", "1")}, {"b"}).count_as_one("a", "b"));
