@@ -106,14 +106,14 @@ The hold had a second use: a copy with a peer had to end within its signal's epo
 
 ### Other signals
 
-A handler of HUP or USR1 may exit too. If it does so in the signal's own callback and has written no file, that is a crash, which undoes the signal. memcached exits at its next tick, when no state without the signal is left.
+A handler of HUP or USR1 may exit too. If the program has written no file, that is a crash, as is any exit that nobody asked for. In the signal's own callback that undoes the signal. memcached exits at its next tick, when no state without the signal is left.
 
 | Option | Why not, or why |
 |---|---|
-| Call the later exit a crash too | It would only halt with a memory that nothing can serve |
+| **Call the later exit a crash too** | It only halts with a memory that nothing can serve, as in bug 840. But only force gives that up, it needs no flag for the signal's callback, and it also undoes a client's `SHUTDOWN` |
 | Try each signal on a copy first | Nothing tells when a copy has declined to end, and each reload would need room for an image |
 | Refuse every signal while the program has no file | It would end the kind, but each reload of a proxy would need force |
-| **Keep it, as any exit that the program chooses** | The operator has sent what that program's manual calls a shutdown |
+| Keep it, as any exit that the program chooses | This was built first. It left one way to drop a program's only state without force |
 
 ### When a program has started
 

@@ -73,6 +73,12 @@ TEST(SaveRecord, AnotherSignalEndsAProgramOnlyIfItHasAFile) {
   EXPECT_EQ(await_ending(host).back().save_record(), SaveRecord::kClean);
 }
 
+TEST(SaveRecord, ALateExitWithNoFileIsACrashToo) {
+  ServerHost host(small_server());
+  host.play("exit_later");
+  EXPECT_THAT(host.run_until_crash().reason, HasSubstr("written no file"));
+}
+
 TEST(SaveRecord, IsToldAgainAfterAFailover) {
   ServerHost host(small_server());
   host.play("end_with_a_short_write");

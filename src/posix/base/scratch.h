@@ -51,8 +51,6 @@ struct Scratch {
   bool others_serve;         // a thread with no request has dealt with a socket, while another has had one
   Duration neglected_since;  // or 0
 
-  bool is_taking_signal;  // this callback has one of `ccr signal`
-
   // For threads/loose_ends.cpp.
   size_t unanswered_count;
   size_t followed_count;

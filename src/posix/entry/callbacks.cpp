@@ -122,13 +122,11 @@ void ccr::guest::layer::on_event(const Event& event) {
   if (event.kind == EventKind::kRoute) return set_destinations(as_text(event.data));
   if (event.kind == EventKind::kReadFile) return answer_with_file(as_text(event.data));
   if (event.kind == EventKind::kSignal) {
-    scratch().is_taking_signal = true;
     take_operators_signal(static_cast<int>(number_in(event.data)));
   } else {
     ClientStream::on_flow_control(event);
   }
   handle_input();
-  scratch().is_taking_signal = false;
 }
 
 void ccr::guest::layer::on_abort(ConnectionId connection) { ClientStream::on_aborted(connection); }

@@ -59,8 +59,8 @@ void crash_after_a_setback() {
   if (running_child() != 0 && is_asked_to_end()) await_child();
   if (!is_asked_to_end()) abandon_child();
   crash_after_a_setback();
-  if (!is_asked_to_end() && scratch().is_taking_signal && !root().holds_a_written_file())
-    guest::die({"would have ended on that signal, though it has written no file"});
+  if (!is_asked_to_end() && !root().holds_a_written_file())
+    guest::die({"would have ended unasked, though it has written no file"});
   end(how, number);
   yield();
   __builtin_unreachable();

@@ -256,6 +256,11 @@ CASE(exit_on_sighup) {
   std::signal(SIGHUP, [](int) { _exit(0); });
 }
 
+CASE(exit_later) {
+  std::signal(SIGALRM, [](int) { _exit(0); });  // in the first thread, which serves no client
+  alarm(1);
+}
+
 CASE(write_nothing_that_lasts) {
   creat("lock", 0600);
   write(creat("scratch", 0600), "work", 4);
