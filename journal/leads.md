@@ -26,6 +26,18 @@ None of these has been shown to lose a reply or to give a wrong one. Each goes o
 - `recover --hosts` asks for a whole `--memory` of disk, and with `--all` counts the same room for every workload.
 - One search of a matcher's session's fills, or a Logon's doubt of them, can take 1,048,576 steps in a callback. A search took 65 to 70 ms, and a trader with a million unconfirmed fills can repeat it after 16 ms. It delays all others, and reorders nobody.
 - A command that founds a cluster would keep an unattended `apply` from taking an emptied one for new (bug 616).
+- A `set` that is killed while it takes back an overruled move leaves a copy off its named host, as a failover does. `apply` does not notice.
+- `set --witness H` beside `drain H` fails rightly, but only after 25 tries of a second.
+- `resize` of a workload that is deleted meanwhile says that it "may have been resized all the same".
+- A restart with a larger `--memory` kills a running child, such as Redis's BGSAVE, and fails. Its message asks for a larger `--memory`.
+- If a host dies while a copy ends, the message blames the program and suggests `signal TERM --force`.
+- A failed `dlsym` in a copy's ending fails a restart even with force, though it is most often a probe.
+- Two modules' hidden copies of a C++ inline variable may still merge, in silence, if one is in a library for LTO whose `.so` is stripped. So may hidden inline functions of one name, and weak C++ functions under LTO or `-ffunction-sections`. In a guest `--wrap` also catches libc's own calls, and a library's `-Wl,-init` is lost.
+- CMake's `INTERPROCEDURAL_OPTIMIZATION` fails to build a static library, since CMake takes `ccr-` for a toolchain's prefix. Setting `CMAKE_CXX_COMPILER_AR` and `CMAKE_CXX_COMPILER_RANLIB` gets round it.
+- `-Wl,--exclude-libs,libstdc++.a` leaves a program without a guest.
+- `archive --all` repeats the check of a store's overlapping writes every 30 s after a refusal, so a store that fails it only sometimes will pass in the end.
+- An archive gets a gap, which it names, if the only host with its log is away for over 30 s, as in a reboot.
+- If witnesses that are kept for an archive fill the disks, and the workload then lacks two that work, neither the archiver nor `--forget` may free them.
 - `verify` compares only memory, so a replica whose held output differs passes.
 - A primary that was long cut off from its replicas, and goes on with no takeover, notices a gateway's death only 5 s later.
 - A gateway that is over 256 MiB behind, and still takes output, paces the guest for everybody.
