@@ -34,6 +34,8 @@ TEST_P(SharedDisk, TheSecondWitnessLeavesTheFarOnesDiskForGood) {
 
 TEST_P(SharedDisk, WithNoRoomElsewhereRepliesWait) {
   standby->has_room_for_witness = false;
+  step_until(
+      [&] { return leader().log().last_epoch_end(leader().log().last().index) > leader().released(); });
   share(primary, witness);
   expect_holding("shares its disk with");
   mend_disks();
@@ -55,7 +57,7 @@ TEST_P(SharedDisk, WhileTheOnlyOtherDiskIsAwayRepliesWait) {
   cluster.power_off(witness->machine);
   world.run_for(15s);
   expect_holding(fmt::format("shares its disk with {}", standby->machine.name()));
-  EXPECT_EQ(count_events("resyncing"), 0);
+  EXPECT_EQ(count_events("resync"), 0);
   cluster.start(witness->machine);
   expect_back_unaided();
 }
@@ -89,29 +91,50 @@ TEST_P(SharedDisk, IfItIsTheOnlyOneNothingChanges) {
 class SharedDiskOfFour : public SharedDisk {
  protected:
   SharedDiskOfFour() : SharedDisk(4) {}
+
+  Host& spare() {
+    return *std::ranges::find_if(cluster.hosts, [&](const Host& host) {
+      return &host != primary && &host != standby && &host != witness;
+    });
+  }
 };
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SharedDiskOfFour, kScenarioSeeds);
 
 TEST_P(SharedDiskOfFour, AFillThatTurnsOutToBeOnTheLastWitnesssDiskIsGivenUp) {
-  const auto is_spare = [&](const Host& host) {
-    return &host != primary && &host != standby && &host != witness;
-  };
-  const Host* spare = &*std::ranges::find_if(cluster.hosts, is_spare);
   stall_transfers();
   cluster.power_off(witness->machine);
-  step_until([&] { return count_events("resyncing a new witness " + spare->machine.name()) > 0; });
+  step_until([&] { return count_events("resyncing a new witness " + spare().machine.name()) > 0; });
   resume_transfers();
-  share(primary, spare);
+  share(primary, &spare());
   EXPECT_TRUE(cluster.run_until([&] { return witness_on(standby) != 0; }, 10s));
   EXPECT_EQ(count_events("the other witness is on that disk"), 1);
   expect_pause_under(700ms);
 }
 
+// No swap can be made while the standby is paused, so a recruit and a laggard become ready for the same one.
+TEST_P(SharedDiskOfFour, OfTwoThatJoinAtOnceOnOneDiskOnlyOneStays) {
+  share(witness, &spare());
+  standby->has_room_for_witness = spare().has_room_for_witness = false;
+  cluster.shape.transfer_time = 20ms;
+  ++witness->disk_stalls;
+  step_until([&] { return lags(witness); });
+  ++primary->disk_stalls;
+  world.run_for(700ms);
+  standby->machine.pause();
+  spare().has_room_for_witness = true;
+  step_until([&] { return count_events("resyncing a new witness " + spare().machine.name()) > 0; });
+  --witness->disk_stalls;
+  world.run_for(100ms);
+  standby->machine.resume();
+  for (int step = 0; step < 500; ++step, world.run_for(1ms))
+    ASSERT_TRUE(witness_on(witness) == 0 || witness_on(&spare()) == 0);
+  expect_service();
+}
+
 class SharedDiskStorm : public testing::TestWithParam<uint64_t> {};
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SharedDiskStorm, kScenarioSeeds);
-INSTANTIATE_TEST_SUITE_P(TwoJoinAtOnce, SharedDiskStorm, testing::Values(68));
 
 TEST_P(SharedDiskStorm, NoReplyEverRestsOnOneDisk) {
   constexpr uint64_t kRunsEach = 10;
