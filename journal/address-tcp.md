@@ -45,6 +45,9 @@ SYN cookies would send a SYN-ACK before any commit. A client whose last ACK is t
 
 So beyond 1,024 handshakes, a SYN gets a bare ACK whose number is a cookie, and lies behind the SYN's. A real TCP answers that with a reset, and its next SYN is admitted. This needs no commit and no shared secret. A firewall that drops the odd ACK keeps its clients out while the flood lasts.
 
+The owner answers challenges itself, 256 for each turn of its loop. On the whole cluster, 250,000 SYNs a second outran that and filled the ring, which also carries ARP. Open connections went on, but five new clients made only 6 connections in 45 s, amid failovers.
+So strangers now get half of the ring, and one that has sent a reset gets three quarters. The clients then made 53 in about 20 s, with no failover. That is still slow: a first SYN is lost as often as the flood's are, and its retry takes a second.
+
 ## Output is committed once
 
 Replies are already in the stream's output. Counting each connection's produced and acknowledged bytes in each epoch would take more bytes, and an `ioctl`. Instead the stream's `confirmed` offset is a **mark**, cut every 20 ms, and the records say only where each connection stood at the mark. The filter reads `snd_una` from each segment that leaves, so a busy connection needs no system call.
@@ -118,5 +121,6 @@ An IPv6 failover in a cluster's first two seconds took 2.4 s. The kernel asks fo
 
 ## Next
 
+- Send the challenge from the filter, so that no flood can outrun it.
 - Measure against plain sockets on a quiet machine, and try io_uring for the sends of one release.
 - Make a takeover's sockets while its first commit is under way.

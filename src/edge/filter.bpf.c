@@ -88,6 +88,13 @@ static __always_inline void capture(struct __sk_buff* skb) {
     bpf_ringbuf_output(&captures, &captured, sizeof captured, 0);
 }
 
+// A flood must leave room for ARP and for connections' news, and for those who answer its challenges.
+static __always_inline int capture_stranger(struct __sk_buff* skb, int is_preferred) {
+  const __u64 room = is_preferred ? kRingBytes / 4 * 3 : kRingBytes / 2;
+  if (bpf_ringbuf_query(&captures, BPF_RB_AVAIL_DATA) < room) capture(skb);
+  return SWALLOW;
+}
+
 static __always_inline int is_arp_about(struct __sk_buff* skb, const __u32* address) {
   __u32 sender = 0, target = 0;
   if (skb->protocol != bpf_htons(ETH_P_ARP) || address[0] != 0) return 0;
@@ -167,7 +174,17 @@ static __always_inline void take_sack(struct __sk_buff* skb, __u32 at, const str
   gate->sack_words = count;
 }
 
-static __always_inline const struct Settings* get_settings(void) {
+static __always_inline int take_stray(struct __sk_buff* skb, const struct Packet* packet,
+                                      const struct Tcp* tcp, struct Settings* own) {
+  const __u8 flags = bpf_ntohl(tcp->control) >> 16;
+  const __u32 hash = (packet->from[3] ^ tcp->from_port) * 0x9e3779b1;
+  __u32* slot = &own->last_resets[(hash >> 16) % kResetSlots];
+  if ((flags & kRst) != 0) *slot = hash;
+  const int is_preferred = *slot == hash;
+  return capture_stranger(skb, is_preferred);
+}
+
+static __always_inline struct Settings* get_settings(void) {
   const __u32 only = 0;
   return bpf_map_lookup_elem(&settings, &only);
 }
@@ -211,13 +228,13 @@ static __always_inline int take_icmp(struct __sk_buff* skb, const struct Packet*
   __u8 type = 0;
   bpf_skb_load_bytes(skb, packet->payload_at, &type, 1);
   const int is_error = packet->protocol == kIcmpV6 ? type == 1 || type == 2 : type == 3;
-  if (!is_error) return capture(skb), SWALLOW;
+  if (!is_error) return capture_stranger(skb, 0);
   skb->mark = kDeliverMark;  // a socket must learn its path's MTU
   return TC_ACT_OK;
 }
 
 SEC("tc") int ccr_arriving(struct __sk_buff* skb) {
-  const struct Settings* own = get_settings();
+  struct Settings* own = get_settings();
   struct Packet packet = {};
   if (!own || skb->pkt_type == PACKET_OTHERHOST || (skb->vlan_present && (skb->vlan_tci & 0xfff) != 0))
     return GO_ON;
@@ -235,7 +252,7 @@ SEC("tc") int ccr_arriving(struct __sk_buff* skb) {
   if (packet.protocol != IPPROTO_TCP || bpf_skb_load_bytes(skb, at, &tcp, sizeof tcp) != 0) return SWALLOW;
   const struct GateEntry* entry = find_entry(packet.from, tcp.from_port, tcp.to_port);
   struct Gate* gate = entry ? bpf_map_lookup_elem(&gates, &entry->number) : 0;
-  if (!gate) return capture(skb), SWALLOW;
+  if (!gate) return take_stray(skb, &packet, &tcp, own);
   if (skb->mark == kLocalMark && !entry->is_local) return SWALLOW;  // the machine has got its address since
   struct Header header = header_of(skb, at, &tcp);
   if (!gate->is_heard) {  // a short frame is padded, so only its header knows its length
@@ -245,8 +262,9 @@ SEC("tc") int ccr_arriving(struct __sk_buff* skb) {
     if (size != 0) header.length = bpf_ntohs(size) - (is_v4 ? at - ETH_HLEN : 0) - header_bytes(&tcp);
   }
   const enum Verdict verdict = pass_arriving(gate, &header);
-  if (verdict == kPassAndTell || verdict == kSwallowAndTell) capture(skb);
-  if (verdict == kSwallow || verdict == kSwallowAndTell || rewrite(skb, at, &tcp, &header)) return SWALLOW;
+  if (verdict == kPassAndTell) capture(skb);
+  if (verdict == kSwallowAndTell) return capture_stranger(skb, 1);
+  if (verdict == kSwallow || rewrite(skb, at, &tcp, &header)) return SWALLOW;
   if (entry->is_local && translate(skb, at, 1, packet.from, entry->other_peer)) return SWALLOW;
   skb->mark = kDeliverMark;
   return TC_ACT_OK;

@@ -16,11 +16,12 @@ enum {
   kLocalMark,                // from another program of this machine
 };
 
-enum { kGates = 65536, kRingBytes = 1 << 20, kCapturedBytes = 152 };
+enum { kGates = 65536, kRingBytes = 1 << 20, kCapturedBytes = 152, kResetSlots = 4096 };
 
 struct Settings {
-  __u32 address[4];      // IPv4 is mapped into IPv6
-  __u64 lease_until_ns;  // CLOCK_MONOTONIC
+  __u32 address[4];                // IPv4 is mapped into IPv6
+  __u64 lease_until_ns;            // CLOCK_MONOTONIC
+  __u32 last_resets[kResetSlots];  // the filter's own: hashes of strangers that may have answered a challenge
 };
 
 struct GateKey {  // in the wire's byte order

@@ -1,6 +1,7 @@
 // One primary on the real kernel.
 #include <gmock/gmock.h>
 #include <netinet/in.h>
+#include <sys/wait.h>
 
 #include <future>
 #include <random>
@@ -155,6 +156,25 @@ TEST_P(Served, AFloodOfSynsAndNoiseStopsNobody) {
   ASSERT_TRUE(run_until([&] { return flood(), newcomer.received() > 0 && steady.received() > goal; }));
   EXPECT_LT(workload_->checkpoint.table.records().size(), 2100);
   finish_all();
+}
+
+TEST_P(Served, AFloodThatOutrunsThePrimaryLeavesRoomForNeighbours) {
+  if (GetParam()) GTEST_SKIP() << "its answer to a probe looks like any announcement";
+  hosts_mac = device(machine_).mac;
+  const Device own = device(Network::kClients);
+  const Fd wire = open_frame_socket(own, 0, 0).value();
+  ::kill(primary_, SIGSTOP);
+  ASSERT_EQ(::waitpid(primary_, nullptr, WUNTRACED), primary_);
+  const Bytes syn = frame_to_address(network_->address(200).ip, 5555, {.flags = tcp::kSyn});
+  for (size_t i = 0; i < kRingBytes / sizeof(Capture); ++i) send_frame(wire, own, syn);
+  const Fd ear = open_frame_socket(own, 0x806, 0).value();
+  const Mac asker{2, 0, 0, 0, 0, 8};
+  send_frame(wire, own, probe_frame(asker, workload_->ip()));
+  ::kill(primary_, SIGCONT);
+  EXPECT_TRUE(run_until([&] {
+    Mac recipient{};
+    return ::recv(ear.get(), recipient.data(), recipient.size(), 0) > 0 && recipient == asker;
+  }));
 }
 
 TEST_P(Served, TwoAddressesShareADeviceAndAPortAndDialEachOther) {
