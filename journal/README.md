@@ -26,6 +26,8 @@ Each entry records one decision: the problem, the options with their measurement
 - [records](records.md): One encrypted record for a frame, and a pool of touched buffers
 - [transport](transport.md): epoll and OpenSSL, used directly. **Replaced in part:** TLS's records, by [records](records.md)
 - [matcher](matcher.md): The matcher's design
+- [address](address.md): How an address's connections join entries and checkpoints, and how the primary's loop serves them
+- [address-tcp](address-tcp.md): TCP that another host can continue: the filter, FINs, floods, and BBR's sleep after a takeover
 
 ## The speed of a reply
 
@@ -86,6 +88,8 @@ Each entry records one decision: the problem, the options with their measurement
 - [backups](backups.md): Backups
 - [archive](archive.md): Whom an archiver follows, how its objects are chained, and how a site is handed over
 - [restore-speed](restore-speed.md): Restores and backups at the disk's rate
+- [shared-disks](shared-disks.md): Counting disks, not hosts, and what a host remembers of them
+- [where-no-fix-exists](where-no-fix-exists.md): Six arguments that a bug cannot be closed, and the attempts to refute them
 
 ## etcd
 
@@ -118,6 +122,9 @@ Each entry records one decision: the problem, the options with their measurement
 - [read-only-access](read-only-access.md): Why a host looks at the cluster for a reader
 - [operators-run](operators-run.md): A rack that was run from the manual alone, and what stopped it
 - [matcher-door](matcher-door.md): Password hashes, floods of logons, and cancelling on a disconnect
+- [time-priority](time-priority.md): No request of the matcher waits for another session's work
+- [checks-and-swaps](checks-and-swaps.md): A command's check is part of its swap, and an audit of all
+- [linking-as-the-loader-does](linking-as-the-loader-does.md): Making a static guest choose the code that the loader would, or refusing it
 
 ## Decisions that were replaced
 

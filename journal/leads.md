@@ -38,6 +38,9 @@ None of these has been shown to lose a reply or to give a wrong one. Each goes o
 - `archive --all` repeats the check of a store's overlapping writes every 30 s after a refusal, so a store that fails it only sometimes will pass in the end.
 - An archive gets a gap, which it names, if the only host with its log is away for over 30 s, as in a reboot.
 - If witnesses that are kept for an archive fill the disks, and the workload then lacks two that work, neither the archiver nor `--forget` may free them.
+- A `create` while the only other disk is away waits until it is back, but blames "no host has room for a witness", and `doctor` calls the cluster one of a single disk.
+- A host listens before it lists itself. If a witness's folder was moved to the other witness's disk, and its host cannot reach etcd, the primary counts two disks until it is listed.
+- A retired host stays in `known-hosts` for good, so an archiver's search for a former witness always waits its 30 s.
 - `verify` compares only memory, so a replica whose held output differs passes.
 - A primary that was long cut off from its replicas, and goes on with no takeover, notices a gateway's death only 5 s later.
 - A gateway that is over 256 MiB behind, and still takes output, paces the guest for everybody.

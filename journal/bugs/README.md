@@ -303,7 +303,7 @@ Each of these has a page, which says how far it is fixed:
 - [298](bug-298-deleted-workload-stays-down.md): a workload that had moved and was deleted showed as `down` for good
 - [299](bug-299-apply-passes-dead-workload.md): `apply` succeeded though a workload was only a record
 - [300](bug-300-drain-leaves-no-quorum.md): a drained host was still needed for a failover
-- [301](bug-301-forced-recovery-forgotten.md): hosts that missed a forced recovery can go on without it (open)
+- [301](bug-301-forced-recovery-forgotten.md): hosts that missed a forced recovery can go on without it
 - [302](bug-302-slow-power-cut.md): a power cut that took its time, and one dead disk, lost replies
 - [310](bug-310-laggard-rejoins-with-a-backlog.md): replies waited for a laggard that could take no entry
 - [311](bug-311-guest-outruns-a-laggard.md): a guest outruns a replica that stepped aside as its link collapsed
@@ -544,3 +544,23 @@ Each of these has a page, which says how far it is fixed:
 - [1276](bug-1276-returned-host-stays-forgotten.md): a forgotten host that returns stays forgotten
 - [1300](bug-1300-libraries-share-private-names.md): in a guest, one library called another's private function
 - [1301](bug-1301-json-fractions.md): a number such as `1e50` in JSON was cast to an integer
+- [1440](bug-1440-restart-on-an-old-primary.md): a restart ran unchecked on a primary of 0.5.0
+- [1441](bug-1441-small-file-hid-a-failed-save.md): a small file hid a failed save
+- [1442](bug-1442-restart-passed-a-partial-load.md): a restart passed a program that could load only a part
+- [1450](bug-1450-long-request-times-out-others.md): one request's work timed out other clients
+- [1580](bug-1580-listing-error-hides-claims.md): a listing that failed hid every claim
+- [1581](bug-1581-store-lets-two-writers-win.md): a store that let two writers win passed the check
+- [1582](bug-1582-trail-ends-early-and-exits-0.md): `ccr replies` printed half the trail, and exited with 0
+- [1583](bug-1583-archiver-accepts-a-needless-gap.md): an archiver accepted a gap while a witness still had the log
+- [1584](bug-1584-thawed-archiver-undoes-a-claim.md): a thawed archiver undid a claim
+- [1660](bug-1660-refused-call-hid-a-failed-save.md): a refused call hid a failed save or load
+- [1661](bug-1661-given-file-replaced-a-save.md): `--file` replaced a program's save
+- [1662](bug-1662-late-exit-after-another-signal.md): a signal that asks for no end can cause one
+- [1700](bug-1700-restored-primary-counts-on-a-dead-standby.md): a restored primary counted on a dead standby's log, and held replies for good
+- [1801](bug-1801-protected-standby-cannot-log.md): a standby that cannot keep a stopgap log passes as ready (open)
+- [1802](bug-1802-standby-shares-a-witnesss-disk.md): a standby that shares a witness's disk passes as ready (open)
+- [1803](bug-1803-primary-behind-an-mtu-hole.md): a primary whose large packets are lost keeps its role (open)
+- [1804](bug-1804-crash-loop-fills-etcd.md): one client that keeps crashing a guest fills etcd (open)
+- [1805](bug-1805-few-hosts-stop-protected-workloads.md): three dead hosts can stop a protected workload (open)
+- [1806](bug-1806-missing-standby-polls-the-fleet.md): workloads without a standby keep reading the list of all hosts (open)
+- [1807](bug-1807-dead-standby-host-takes-every-spare.md): a dead standby host's standbys take every rack's spare (open)
