@@ -10,5 +10,5 @@
 - **What that left:** while the only host with another disk was away, a second witness was filled on the shared disk, and replies flowed. A model tester lost 100 of 200 so. A prototype that remembered the other disk in memory lost them after a restart.
 - **Fix:** two witnesses count only on two disks, and hosts keep what they have learnt in `known-disks`. They also look beneath volumes, subvolumes, overlays and loop devices. [Disks count, not hosts](../shared-disks.md) has the options.
 - **Its tests:** `SharedDiskStorm`, `Disks.*`, `Devices.*`, `tests/system/test_shared_disks.py`, and four more mutations.
-- **What the fix broke:** a rolling upgrade on one machine ended with no replies, for good. A host of 0.5.0 names only its topmost device, so it passed for a second real disk, and that was remembered. Such a host now proves a second disk only from another machine. The black box's `upgrade` scenarios found it.
+- **What the fix broke:** a rolling upgrade on one machine ended with no replies, for good. A host of 0.5.0 names only its topmost device, so it passed for a second real disk, and that was remembered. Newer hosts now look beneath such a device. A subvolume's number leads nowhere, so that proves a second disk only from another machine. The black box's `upgrade` scenarios found it.
 - **What is left:** ccr cannot see through a hypervisor, a RAID controller or a network. A host of 0.5.0 names no device, and counts as having its own.

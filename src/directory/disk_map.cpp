@@ -27,12 +27,14 @@ bool has_two_disks(const Hosts& hosts, DiskVariety variety) {
   return false;
 }
 
-// A host of 0.5.0 names only its topmost device, so it may share what lies beneath with any of its machine.
+// A host of 0.5.0 names only its topmost device. For a subvolume or an overlay that has the major number 0,
+// and nobody else can look beneath it. So such a host may share a disk with any of its machine.
 Hosts with_hidden_disks(Hosts hosts) {
   const auto boot_of = [](const HostInfo& host) { return host.device.substr(0, host.device.find(' ')); };
   std::set<std::string> boots;
   for (const HostInfo& host : hosts) {
-    if (has_disk(host) && host.version == "0.5.0") boots.insert(boot_of(host));
+    if (has_disk(host) && host.version == "0.5.0" && host.device.starts_with(boot_of(host) + " 0:"))
+      boots.insert(boot_of(host));
   }
   for (HostInfo& host : hosts) {
     if (boots.contains(boot_of(host))) host.lower_devices.push_back(boot_of(host));

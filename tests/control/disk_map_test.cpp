@@ -73,20 +73,16 @@ HostInfo of_last_release(const std::string& name, const std::string& device) {
   return host;
 }
 
-TEST_F(Disks, AHostThatIsNotYetUpgradedProvesNoSecondDiskOnItsMachine) {
-  const HostInfo first = on("a", "boot volume1", {"boot disk"});
-  EXPECT_TRUE(see({first, of_last_release("b", "boot volume2")}).has_another);
-  EXPECT_FALSE(see({first, on("b", "boot volume2", {"boot disk"})}).has_another);
+TEST_F(Disks, AnOlderHostsSubvolumeProvesNoSecondDiskOnItsMachine) {
+  const HostInfo first = on("a", "boot 0:41", {"boot 8:0"}), second = on("b", "boot 0:42", {"boot 8:0"});
+  EXPECT_TRUE(see({first, of_last_release("b", "boot 0:42")}).has_another);
+  EXPECT_FALSE(see({first, second}).has_another);
 
-  Hosts looped{on("a", "boot loop1", {}, {"boot disk"}), on("b", "boot loop2", {}, {"boot disk"}),
-               of_last_release("c", "boot loop3")};
-  EXPECT_FALSE(see(looped).count_as_one("a", "b"));
-  looped.back() = on("c", "boot loop3", {}, {"boot disk"});
-  EXPECT_FALSE(see(looped).count_as_one("a", "b"));
-
-  looped.push_back(of_last_release("d", "elsewhere disk"));
-  see(looped);
-  EXPECT_TRUE(see({}).count_as_one("a", "b"));
+  for (const char* device : {"boot 8:16", "elsewhere 0:42"}) {
+    map_ = DiskMap();
+    see({first, second, of_last_release("c", device)});
+    EXPECT_TRUE(see({}).count_as_one("a", "b")) << device;
+  }
 }
 
 TEST_F(Disks, HostsPartOnlyOnceBothAnswer) {
