@@ -22,5 +22,6 @@ endforeach()
 if(CCR_SANITIZE)
   add_test(NAME simulation COMMAND ccr-sim --seeds 0:410 --jobs 2)
 else()
-  add_test(NAME simulation COMMAND ccr-sim --seeds 0:5500 --jobs 2)
+  add_test(NAME simulation COMMAND ccr-sim --seeds 0:5500 --jobs 4)
 endif()
+set_tests_properties(simulation PROPERTIES COST 200)  # the longest starts first
