@@ -55,3 +55,20 @@ The aim is 30 minutes. These would bring it nearer, and none has been made:
 | `-O1` for the tests' own sources under sanitizers | About 2 minutes. With AddressSanitizer, `store_test.cpp` took 29 s of CPU for 47, and `metronome_test.cpp` 11 for 17. The linker may then pick slower copies of templates, so begin with the `computing` tests |
 | Shorter parts of the scenarios, or more of them at once | Up to a minute, since sixteen parts leave half the cores idle at the end |
 | More of ThreadSanitizer's tests at once, when the other presets have ended | Up to a minute |
+
+## A gate of twenty minutes
+
+At 49 minutes, a failure left no time to mend it. `.ci/run` is now the linters and `scripts/test`, and `.ci/run deep` has the sanitizers, fuzzers, mutations and open bugs. The price is that a data race can stay on main for a day.
+
+| Part, on 32 cores | s, after the split | What was done then |
+|---|---|---|
+| The release build | 240 | |
+| clang-tidy, by itself. In the gate it shares the cores with the build | 177 | |
+| Unit tests | 204 | `simulation` took 126 s and began last, since CTest knows no costs in a fresh folder. It now begins first, with four jobs and the same seeds |
+| `tests/system` | 474 | Nothing: more workers would thin each test's load |
+| `tests/ops` and `tests/bench` | 254 | Twelve workers for eight. All had passed with six workers on six cores, beside a load of 100 |
+
+- All of `cli_test` ran one case at a time, though only the six that run `ccr up` need that. Its three files with an etcd alone took 194 s so, on a busy machine.
+- The witness's tests have deadlines, and so no longer run beside compilers.
+- The fuzzers stop after a count of inputs, about one and a half times what each tried in 12 s on a busy machine.
+- Unity builds and precompiled headers were not tried here. They are the next step, when the tests have grown: the build and clang-tidy together are a third of the gate.
