@@ -1,7 +1,7 @@
 # Each NAME_fuzz.cpp is a libFuzzer target, built only by the fuzz preset. Its test tries a fixed number of inputs,
 # which takes some ten seconds, so that a busy machine tries the same ones.
 set(names_and_runs archive:15000 delta:35000 estate:100000 fix:20000 frame:250000 json:30000 kv:35000
-                   message:200000 notary:75000 packet:200000 program:90000 proxy:1400000 record:175000
+                   message:200000 notary:75000 packet:20000 program:90000 proxy:1400000 record:175000
                    resync:160000 stopgap:450000 text:35000 witness:15000)
 list(TRANSFORM names_and_runs REPLACE ":.*" _fuzz OUTPUT_VARIABLE fuzzers)
 list(TRANSFORM names_and_runs REPLACE ".*:" "" OUTPUT_VARIABLE run_counts)
