@@ -3,6 +3,7 @@
 import dataclasses
 import math
 import os
+import random
 import signal
 import tempfile
 import time
@@ -11,6 +12,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from harness import faults, monitor
+from harness.control import unprotected
 from harness.load import UNTIL_STOPPED, Load
 from harness.options import Fault, LinkDrop, Options
 from harness.probe import Probe
@@ -21,6 +23,9 @@ from harness.scope import Failure, Json, progress, temporary_directory
 
 FIRST_BURST_SECONDS = 2
 BURST_EVERY_SECONDS = 5
+BURST_SECONDS = 0.2
+LONGEST_TRY_SECONDS = 60  # bursts are planned ahead for as long
+LOOK_AHEAD_SECONDS = 0.5  # for choosing the hosts, before a burst
 SETTLE_SECONDS = 3  # before each fault, and after the last
 CALIBRATION_SECONDS = 3
 CALIBRATION_ROUNDS = 8
@@ -30,7 +35,8 @@ Watcher = Callable[[Pids, Callable[[float], None]], None]  # with a way to sleep
 
 
 def burst_times(options: Options) -> list[int]:
-    return list(range(FIRST_BURST_SECONDS, math.ceil(options.seconds), BURST_EVERY_SECONDS)) * options.burst
+    end = max(math.ceil(options.seconds), options.in_bursts * options.tries * LONGEST_TRY_SECONDS)
+    return list(range(FIRST_BURST_SECONDS, end, BURST_EVERY_SECONDS)) * options.burst
 
 
 def describe_machine(options: Options) -> Json:
@@ -99,7 +105,8 @@ class Experiment:
         if self._load:
             self._load.stop()
         seconds = time.time() - self._start_unix
-        self._results.update(rate=rate, seconds=seconds, bursts=burst_times(options))
+        self._results.update(rate=rate, seconds=seconds)
+        self._results["bursts"] = [at for at in burst_times(options) if at < seconds]
         self._results["start_unix"] = self._start_unix
         self._collect(samples, self._collect_clients(probe, seconds))
         self._check(samples)
@@ -196,17 +203,28 @@ class Experiment:
 
     def _inject_faults(self, rack: Rack, fault: Fault) -> None:
         names = [workload.name for workload in rack.workloads]
+        moments = random.Random(self._options.seed)
         self._sleep_until(SETTLE_SECONDS)
         for attempt in range(self._options.tries):
             first = attempt * fault.count % len(names)
             order = names[first:] + names[:first]
-            failover = faults.fail_over(rack.control, rack.hosts, fault, order, self._terms)
+            at = self._await_burst(rack) + moments.uniform(0, BURST_SECONDS) if self._options.in_bursts else 0
+            failover = faults.fail_over(rack, fault, order, self._terms, self._start_unix + at)
             self._failovers.append(failover)
             progress(
                 f"{fault.kind} {', '.join(failover.hosts)}: "
                 f"all protected after {failover.all_protected_seconds:.1f} s"
             )
             self._sleep_until(time.time() - self._start_unix + SETTLE_SECONDS)
+
+    def _await_burst(self, rack: Rack) -> float:
+        """Returns its time shortly before it, with every workload protected."""
+        for at in burst_times(self._options):
+            if self._start_unix + at - LOOK_AHEAD_SECONDS > time.time():
+                self._sleep_until(at - LOOK_AHEAD_SECONDS)
+                if not unprotected(rack.control.status()):
+                    return at
+        raise Failure(f"the faults took over {LONGEST_TRY_SECONDS} s each, and no burst is left")
 
     def _collect_clients(self, probe: Probe | None, seconds: float) -> dict[str, Json]:
         """Returns what each workload's clients saw."""

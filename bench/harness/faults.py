@@ -10,6 +10,7 @@ from harness.control import ROLES, SLOW_SECONDS, Control, Status, unprotected
 from harness.load import SLICE_SECONDS, slices_between
 from harness.options import Fault, LinkDrop
 from harness.processes import Process
+from harness.rack import Rack
 from harness.scope import Failure, Json, wait_for
 
 TAKEOVER_SECONDS = 60
@@ -64,10 +65,29 @@ def choose_hosts(status: Status, order: Sequence[str], count: int) -> list[str]:
     raise Failure(f"no {count} primaries can fail without their replicas: add --guests or --witness-hosts")
 
 
+def hit(rack: Rack, hosts: Sequence[str], kind: str) -> None:
+    for name in hosts:
+        rack.hosts[name].signal(signal.SIGKILL if kind == "kill" else signal.SIGSTOP)
+    if kind == "silent":  # stopping first makes it one moment, though pulling the cables takes a while
+        for name in hosts:
+            rack.set_connected(name, False)
+            rack.hosts[name].signal(signal.SIGKILL)
+
+
+def bring_back(rack: Rack, host: str, kind: str) -> None:
+    if kind == "silent":
+        rack.set_connected(host, True)
+    if kind == "freeze":
+        rack.hosts[host].signal(signal.SIGCONT)
+    else:
+        rack.hosts[host].restart()
+
+
 def fail_over(
-    control: Control, hosts: Mapping[str, Process], fault: Fault, order: Sequence[str], terms: Terms
+    rack: Rack, fault: Fault, order: Sequence[str], terms: Terms, at_unix: float = 0
 ) -> Failover:
     """Hits the hosts, brings them back once their workloads have moved, and waits for full protection."""
+    control = rack.control
     before = control.wait_until_protected()
     terms.check(before)
     chosen = choose_hosts(before, order, fault.count)
@@ -87,17 +107,14 @@ def fail_over(
     def moved(status: Status) -> bool:
         return all(status[name]["term"] > before[name]["term"] for name in victims)
 
+    time.sleep(max(0, at_unix - time.time()))
     began = time.time()
-    for name in chosen:
-        hosts[name].signal(signal.SIGKILL if fault.kind == "kill" else signal.SIGSTOP)
+    hit(rack, chosen, fault.kind)
     wait_for(f"a takeover from {', '.join(chosen)}", lambda: moved(look()), TAKEOVER_SECONDS, 0.1)
     back_at = time.time() + DOWN_SECONDS
     wait_for("the clock", lambda: look() and time.time() >= back_at, TAKEOVER_SECONDS, 0.2)
     for name in chosen:
-        if fault.kind == "kill":
-            hosts[name].restart()
-        else:
-            hosts[name].signal(signal.SIGCONT)
+        bring_back(rack, name, fault.kind)
     wait_for("protection after a failover", lambda: not unprotected(look()), SLOW_SECONDS, 0.2)
     terms.excuse(victims)
     return Failover(began, chosen, victims, protected_at[0] - began, time.time() - began)

@@ -34,15 +34,26 @@ class Namespace:
 
 
 class Link:
-    """A veth pair with jumbo frames, shaped to the same rate each way."""
+    """A veth pair with jumbo frames, shaped to the same rate each way, and a switch at each end."""
 
     def __init__(self, near: Namespace, far: Namespace, rate: str) -> None:
         self._ends = (near, far)
         near.run(f"ip link add uplink mtu 9000 type veth peer name uplink mtu 9000 netns {far.pid}")
         for end in self._ends:
-            end.run(f"ip address add {end.address}/24 dev uplink")
             end.run("ip link set uplink up")
+            self.join(end, end)
         self.set_rate(rate)
+
+    @staticmethod
+    def join(machine: Namespace, end: Namespace) -> None:
+        """Only what the machine sends to the other end is shaped."""
+        end.run(f"ip link add cable link uplink netns {machine.pid} type macvlan mode bridge")
+        machine.run(f"ip address add {machine.address}/16 dev cable")
+        Link.set_passing(machine, True)
+
+    @staticmethod
+    def set_passing(machine: Namespace, passes: bool) -> None:
+        machine.run(f"ip link set cable {'up' if passes else 'down'}")
 
     def set_rate(self, rate: str) -> None:
         for end in self._ends:
@@ -69,6 +80,7 @@ class Segment:
         self._enter = enter
         self._ports: dict[int, str] = {}  # by the namespace's pid
         self._run("ip link add segment up type bridge mcast_snooping 0")
+        self._run("sysctl -qe net.bridge.bridge-nf-call-iptables=0")  # a switch takes no host's CPU for that
         self._run(f"ip address add {self.CLIENT_ADDRESS}/16 dev segment")
         self._run("ip address add fd92::1/64 dev segment nodad")
 

@@ -69,6 +69,7 @@ class Options:
     fault: Fault | None
     refill: list[str]
     tries: int
+    in_bursts: bool
     least_protected: float
     sample_seconds: float
     json: Path | None
@@ -124,7 +125,7 @@ def span(text: str) -> tuple[float, float]:
 
 
 def fault(text: str) -> Fault:
-    found = match(r"(kill|freeze)(?::([1-9]\d*))?", text, "kill, freeze or kill:20")
+    found = match(r"(kill|freeze|silent)(?::([1-9]\d*))?", text, "kill, freeze, silent or kill:20")
     return Fault(found[1], int(found[2] or 1))
 
 
@@ -204,7 +205,7 @@ def add_cluster_options(parser: Parser) -> None:
         help="hosts that only witness (default: each witness is on the next primary's host)",
     )
     add("--witnesses-behind-link", action="store_true", help="put those hosts (at least one) by the standby")
-    add("--gateways", type=count, default=2, metavar="N", help="(default 2)")
+    add("--gateways", type=count, default=0, metavar="N", help="(default 0: each guest has an address)")
     add("--host-arg", action="append", default=[], metavar="WORDS", help="added to every `ccr host`")
     add("--gateway-arg", action="append", default=[], metavar="WORDS", help="added to every `ccr gateway`")
 
@@ -214,7 +215,12 @@ def add_fault_options(parser: Parser) -> None:
     add = group.add_mutually_exclusive_group().add_argument
     add("--link-drop", type=link_drop, metavar="RATE:AT:FOR", help="slow the link, unannounced; in seconds")
     add("--freeze-standby", type=span, metavar="AT:FOR", help="stop the standby's host; in seconds")
-    add("--fault", type=fault, metavar="kill|freeze[:COUNT]", help="hit the hosts of COUNT primaries at once")
+    add(
+        "--fault",
+        type=fault,
+        metavar="kill|freeze|silent[:COUNT]",
+        help="hit the hosts of COUNT primaries at once; in a silent death the machine sends nothing more",
+    )
     add(
         "--refill",
         choices=("standby", "witness"),
@@ -229,6 +235,7 @@ def add_fault_options(parser: Parser) -> None:
         metavar="N",
         help="how many times; the run lasts until the last is over",
     )
+    group.add_argument("--in-bursts", action="store_true", help="each --fault comes in a burst of --burst")
 
 
 def add_output_options(parser: Parser) -> None:
@@ -253,6 +260,10 @@ def check(options: Options) -> None:
         raise Failure("--calibrate, --burst and --closed-loop need matchers")
     if options.floor and (options.writers or options.calibrate or options.fault or options.link_drop):
         raise Failure("--floor goes with none of --writers, --calibrate, --fault and --link-drop")
+    if options.in_bursts and not (options.fault and options.burst):
+        raise Failure("--in-bursts needs --fault and --burst")
+    if options.fault and options.fault.kind == "silent" and options.gateways:
+        raise Failure("--fault silent does not go with --gateways, whose hosts share a machine")
     if options.refill and (options.floor or "witness" in options.refill and options.witness_hosts < 2):
         raise Failure("--refill needs replicas, and for a witness --witness-hosts 2 or more")
     if options.closed_loop and (options.calibrate or options.burst):

@@ -25,6 +25,7 @@ T = TypeVar("T")
 # The namespaces are this run's own, so these never clash with anything.
 NEAR_ADDRESS = "10.91.0.1"
 FAR_ADDRESS = "10.91.0.2"
+MACHINES_SUBNET = "10.91.1"
 ETCD_PORT = 6000
 FIRST_HOST_PORT = 7000
 FIRST_MATCHER_PORT = 9000
@@ -76,7 +77,7 @@ def in_parallel(action: Callable[[T], None], items: Iterable[T]) -> None:
 
 
 class Bench:
-    """Workloads in the namespace `near`, which clients reach from `clients` at addresses_of() them."""
+    """Workloads that clients reach from the namespace `clients`, at addresses_of() them."""
 
     def __init__(self, scope: ExitStack, options: Options, logs: Path) -> None:
         self.near = Namespace(scope, "near", NEAR_ADDRESS, logs)
@@ -86,7 +87,7 @@ class Bench:
         if not options.gateways:
             self.clients = Namespace(scope, "clients", Segment.CLIENT_ADDRESS, logs)
             self.segment = Segment(self.clients.enter)
-            self.segment.join(self.near)
+        self.machines: dict[str, Namespace] = {}  # there, by the name of the process that has it to itself
         self.matchers: list[Workload] = []
         self.writers: list[Workload] = []
         self.processes: dict[str, list[Process]] = defaultdict(list)  # by role
@@ -114,6 +115,12 @@ class Bench:
         for process in itertools.chain(*self.processes.values()):
             process.check()
 
+    def _add_machine(self, name: str, segment: Segment) -> Namespace:
+        address = f"{MACHINES_SUBNET}.{len(self.machines) + 1}"
+        machine = self.machines[name] = Namespace(self._scope, name, address, self._logs)
+        segment.join(machine)
+        return machine
+
     def _start(self, role: str, name: str, command: Command) -> Process:
         self.processes[role].append(Process(self._scope, name, command, self._logs))
         return self.processes[role][-1]
@@ -125,16 +132,21 @@ class Floor(Bench):
         self.matchers = matchers(options, "ccr-matcher-floor")
         for matcher in self.matchers:
             runner, *flags = matcher.command
+            machine = self.near
             if self.segment:
-                self.near.run(f"ip address add {self.own_address(matcher)} dev {Segment.DEVICE}")
+                machine = self._add_machine(matcher.name, self.segment)
+                machine.run(f"ip address add {self.own_address(matcher)} dev {Segment.DEVICE}")
             listen = f"{self.addresses_of([matcher])[0]}:{matcher.port}"
-            self._start("matcher", matcher.name, [*self.near.enter, runner, "--listen", listen, *flags])
+            self._start("matcher", matcher.name, [*machine.enter, runner, "--listen", listen, *flags])
         for matcher, process in zip(self.matchers, self.processes["matcher"]):
             process.wait_for_listener(self.addresses_of([matcher])[0], matcher.port, START_SECONDS)
 
 
 class Rack(Bench):
-    """Primaries, etcd, gateways and clients are near. The standby and its spare are far, behind the link."""
+    """Primaries, etcd and gateways are near. The standby and its spare are far, behind the link.
+
+    With addresses, each host has a namespace of its own on its side. With gateways, a side's hosts share one.
+    """
 
     def __init__(self, scope: ExitStack, options: Options, logs: Path) -> None:
         super().__init__(scope, options, logs)
@@ -145,8 +157,6 @@ class Rack(Bench):
         self._ccr = program(options.bin, "ccr")
         self._far = Namespace(scope, "far", FAR_ADDRESS, logs)
         self.link = Link(self.near, self._far, options.link)
-        if self.segment:
-            self.segment.join(self._far)
 
         self._data = temporary_directory(scope, options.witness_dir)
         in_memory = temporary_directory(scope, Path("/dev/shm"))
@@ -171,6 +181,12 @@ class Rack(Bench):
     def verify(self) -> None:
         self.control.wait_until_protected()
         in_parallel(self.control.verify, [workload.name for workload in self.workloads])
+
+    def set_connected(self, host: str, is_connected: bool) -> None:
+        """If not, nothing leaves its machine, not even its kernel's answers."""
+        assert self.segment
+        self.link.set_passing(self.machines[host], is_connected)
+        self.segment.set_passing(self.machines[host], is_connected)
 
     def _start_gateways(self) -> None:
         self.gateways = [f"127.0.0.{index + 1}" for index in range(self._options.gateways)]
@@ -212,7 +228,11 @@ class Rack(Bench):
         ]
 
     def _start_host(self, name: str, roles: str, side: Namespace, flags: Command = ()) -> str:
-        control = Control(self._ccr, self.control.etcd, self.control.secret_file, side.enter)
+        machine = side
+        if self.segment:
+            machine = self._add_machine(name, self.segment)
+            self.link.join(machine, side)
+        control = Control(self._ccr, self.control.etcd, self.control.secret_file, machine.enter)
         port = FIRST_HOST_PORT + len(self.hosts)
         self.hosts[name] = self._start(
             f"{roles.partition(',')[0]}_host",
@@ -222,7 +242,7 @@ class Rack(Bench):
                 "--name",
                 name,
                 "--listen",
-                f"{side.address}:{port}",
+                f"{machine.address}:{port}",
                 "--data",
                 self._data / name,
                 "--roles",
@@ -235,7 +255,7 @@ class Rack(Bench):
                 *split_all(self._options.host_arg),
             ),
         )
-        self.hosts[name].wait_for_listener(side.address, port)
+        self.hosts[name].wait_for_listener(machine.address, port)
         return name
 
     def _create(self, placements: list[dict[str, str]]) -> None:

@@ -79,23 +79,26 @@ def test_the_floor_ends_with_the_headline_figure(rack):
 
 
 @needs_root
-def test_a_rack_survives_a_kill_and_reports_it(rack, tmp_path):
+@pytest.mark.parametrize("kind, gateways", [("kill", 2), ("silent", 0)])
+def test_a_rack_survives_a_death_and_reports_it(rack, tmp_path, kind, gateways):
     results_file, plot_file = tmp_path / "results.json", tmp_path / "plot.svg"
-    finish(rack("--seconds", 1, "--fault", "kill", "--json", results_file, "--plot", plot_file))
+    options = ["--seconds", 1, "--fault", kind, "--gateways", gateways]
+    finish(rack(*options, "--json", results_file, "--plot", plot_file))
     results = json.loads(results_file.read_text())
     (failover,) = results["failovers"]
     assert failover["victims"] == ["matcher0"] and failover["pause_ms"] > 0
     assert results["link"]["bytes"] > 0
     assert all(each["dirty_mb_s"] > each["wire_mb_s"] > 0 for each in results["matchers"].values())
-    assert {"primary_host", "primary_guest", "standby_host", "gateway"} <= set(results["roles"])
-    assert ">kill<" in plot_file.read_text()
+    assert {"primary_host", "primary_guest", "standby_host"} <= set(results["roles"])
+    assert ("gateway" in results["roles"]) == (gateways > 0)
+    assert f">{kind}<" in plot_file.read_text()
 
 
 @needs_root
 def test_the_account_gives_each_role_its_part_of_a_request(root, start, scratch, tmp_path):
     results_file = tmp_path / "results.json"
     options = [*SMALL, *SHARED_CORES, "--witness-dir", scratch, "--seconds", 1, "--json", results_file]
-    assert "µs a request" in finish(start(root / "bench" / "account", *options))
+    assert "µs a request" in finish(start(root / "bench" / "account", *options, "--gateways", 2))
     steady = json.loads(results_file.read_text())["account"]["steady"]
     parts = [steady[role] for role in ("gateway", "guest", "primary", "witnesses", "standby", "upkeep")]
     assert min(parts) > 0 and steady["client"] > 0
