@@ -112,8 +112,9 @@ Ticket LogWriter::stage(Action action) {
 
 void LogWriter::dispatch(Lock lock) {
   if (turn_ != Turn::kNobody || queue_.empty()) return;
-  if (is_routine() && write_time_ < quick_write_) return write_on_loop(std::move(lock));
-  if (is_routine() && (quick_write_ == 0ns || ++untimed_writes_ % kTimeEvery != 0) && start_async()) {
+  const Duration quick_write = may_wait_ ? quick_write_ : 0ns;
+  if (is_routine() && write_time_ < quick_write) return write_on_loop(std::move(lock));
+  if (is_routine() && (quick_write == 0ns || ++untimed_writes_ % kTimeEvery != 0) && start_async()) {
     turn_ = Turn::kAsync;
     return require_seal(std::move(lock));
   }

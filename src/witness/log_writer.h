@@ -26,8 +26,9 @@ class LogWriter {
   Ticket truncate(protocol::Index keep_through);
   void release(protocol::Index index);
   void flush();
-  void collect();    // when the store's wake_fd has fired
-  void interrupt();  // after the store has stopped
+  void set_may_wait(bool may_wait) { may_wait_ = may_wait; }  // as in Store
+  void collect();                                             // when the store's wake_fd has fired
+  void interrupt();                                           // after the store has stopped
 
   Ticket durable() const { return durable_; }
   uint64_t queued_bytes() const { return queued_bytes_; }
@@ -87,6 +88,7 @@ class LogWriter {
   // The event loop's.
   protocol::Position base_;  // what unreleased_ follows
   Ticket last_ticket_ = 0;
+  bool may_wait_ = true;
   std::vector<Step> staged_;
   protocol::Position released_;  // nothing until the first release
   std::deque<protocol::Position> unreleased_;

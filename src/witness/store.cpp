@@ -291,6 +291,7 @@ Ticket Store::truncate(Index keep_through) {
 void Store::release(Index index) { state_->log.release(index); }
 void Store::save_record(const protocol::Record& record) { state_->record.save(record); }
 void Store::flush() { state_->log.flush(); }
+void Store::set_may_wait(bool may_wait) { state_->log.set_may_wait(may_wait); }
 
 void Store::probe() {
   if (state_->probing.exchange(true)) return;

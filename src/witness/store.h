@@ -85,6 +85,8 @@ class Store final : public image::BlockSink {
   void release(protocol::Index index);               // rides on the next write; no merge passes it
   void save_record(const protocol::Record& record);  // durable soon, and needs no flush
   void flush();
+  // False for a loop that has other work: then not even a quick write is made on it. True at first.
+  void set_may_wait(bool may_wait);
   void probe();  // tries a write that changes no file; a disk that is broken or read-only fails the store
   bool is_probing() const;
 

@@ -178,7 +178,8 @@ TEST_P(BadDisk, AFullDiskIsFinalAndLosesNothing) {
 }
 
 TEST_P(BadDisk, AStalledDiskBlocksNoCallOfTheEventLoop) {
-  store_ = create_filled(directory_, history_, options({})).value();
+  store_ = create_filled(directory_, history_, options({.quick_write = 1s})).value();
+  store_->set_may_wait(false);
   ASSERT_OK(append_epochs(*store_, history_, 3));
   std::promise<void> recovery;
   const std::future<void> recovered = recovery.get_future();
