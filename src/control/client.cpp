@@ -134,6 +134,12 @@ Result<> Client::replace(protocol::WorkloadId workload, protocol::Role role, con
                    1min);
 }
 
+Result<> Client::evict(protocol::WorkloadId workload, protocol::CopyId standby,
+                       const std::string& reason) const {
+  return ask<void>({{"request", "evict"}, {"workload", workload}, {"standby", standby}, {"reason", reason}},
+                   2s);
+}
+
 Result<Verification> Client::verify(protocol::WorkloadId workload, protocol::CopyId in_doubt) const {
   return ask<Verification>({{"request", "verify"}, {"workload", workload}, {"in_doubt", in_doubt}},
                            kLongRequestLimit);

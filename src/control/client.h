@@ -40,6 +40,7 @@ class Client {
   Result<> switchover(protocol::WorkloadId workload, bool may_settle_dispute = false) const;
   Result<> replace(protocol::WorkloadId workload, protocol::Role role, const std::string& target,
                    protocol::CopyId leaving = 0) const;
+  Result<> evict(protocol::WorkloadId workload, protocol::CopyId standby, const std::string& reason) const;
   Result<Verification> verify(protocol::WorkloadId workload, protocol::CopyId in_doubt = 0) const;
   Result<channel::FaultSample> faults(protocol::WorkloadId workload) const;
   Result<> signal(protocol::WorkloadId workload, uint32_t number, bool is_forced) const;

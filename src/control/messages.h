@@ -25,6 +25,7 @@ struct Admission {
   // Streams::progress of `source`, if that has been read back whole. Only then may a spare give way to a
   // restore.
   std::optional<uint64_t> source_progress;
+  bool evicts = false;  // as in Need
 };
 
 enum class State : uint8_t { kDown, kHolding, kUnprotected, kProtected };

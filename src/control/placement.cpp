@@ -65,7 +65,8 @@ Result<protocol::Member> offer(Ranking ranking, const net::Security& security, c
     if (stop.stop_requested()) return fail("interrupted");
     if (busy != nullptr && !is_as_good(host, *busy, need)) continue;
     protocol::Member member{random_id(), need.role, host.name, host.address};
-    const Admission admission{need.spec, member, need.source, need.exposed, "", need.source_progress};
+    const Admission admission{need.spec,  member, need.source, need.exposed, "", need.source_progress,
+                              need.evicts};
     const Result<> admitted = Client(security, host.address, stop).admit(admission, program);
     if (admitted) return member;
     if (admitted.error().code == EBUSY && busy == nullptr) busy = &host;

@@ -42,6 +42,7 @@ bool has_room(const HostInfo& host, uint64_t used, uint64_t capacity, uint64_t n
 uint64_t room_taken(const HostInfo& host, const Need& need) {
   const bool on_disk = need.role == Role::kWitness;
   uint64_t used = on_disk ? host.disk_used : host.memory_used;
+  if (need.evicts && host.standbys > 0) return 0;  // only the host knows how much they hold
   if (need.role == Role::kPrimary && !need.source_progress) return used;
   uint64_t freed = 0;
   for (const directory::Spare& spare : host.spares) {
@@ -53,6 +54,7 @@ uint64_t room_taken(const HostInfo& host, const Need& need) {
 
 // Less is better. A standby with an old image is sent only what has changed.
 int rank_by_past(const HostInfo& host, const Need& need) {
+  if (need.source) return host.name == need.last_host.host && host.boot != need.last_host.boot ? -1 : 0;
   if (need.role != Role::kStandby) return 0;
   if (host.name == need.old_image_on) return -1;
   if (!need.deposed_on.empty()) return host.name == need.deposed_on ? 1 : 0;

@@ -25,6 +25,10 @@ struct Need {
   // The last primary was deposed there. What ailed it may also ail the other hosts that the workload has
   // left, so old images count for nothing, and that host is a last choice.
   std::string deposed_on{};
+  bool evicts = false;  // the standbys that it outranks, where a host has no other room (R15)
+  // For a restore: the last primary's host, in the boot that the record names. If that has restarted since,
+  // it has room for this guest, which no other host may have for a larger one.
+  protocol::Notary last_host{};
 };
 
 // What counts against a host, whatever its load. Less is better.

@@ -123,6 +123,7 @@ Result<Json> dispatch(net::BlockingLink& link, Handler& handler, const Json& req
   if (name == "replace")
     return as_json(handler.replace(workload(), request.at("role"), request.at("target"),
                                    request.value("leaving", protocol::CopyId{0})));
+  if (name == "evict") return as_json(handler.evict(workload(), request.at("standby"), request.at("reason")));
   if (name == "verify")
     return as_json(handler.verify(workload(), request.value("in_doubt", protocol::CopyId{0})));
   if (name == "signal")

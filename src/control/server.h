@@ -45,6 +45,8 @@ class Handler {
   // if that is 0.
   virtual Result<> replace(protocol::WorkloadId workload, protocol::Role role, const std::string& target,
                            protocol::CopyId leaving) = 0;
+  virtual Result<> evict(protocol::WorkloadId workload, protocol::CopyId standby,
+                         const std::string& reason) = 0;  // as Primary::evict
   virtual Result<UpgradeReport> upgrade(const Upgrade& upgrade, const std::function<bool()>& caller_gone) = 0;
   // `in_doubt` is the replica that asks because it has failed a check, or 0 for an operator.
   virtual Result<Verification> verify(protocol::WorkloadId workload, protocol::CopyId in_doubt) = 0;

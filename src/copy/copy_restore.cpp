@@ -17,7 +17,7 @@ Result<uint64_t> rehearse(witness::Store& store, protocol::Index index) {
 }
 
 // A spare gives its memory up only if no host has other room, and `source` has just been read back whole
-// (R11).
+// (R11). Other workloads' standbys go last (R15).
 Result<protocol::Member> find_host(Services& services, control::Need need,
                                    const std::weak_ptr<witness::Store>& source, protocol::Index index) {
   const Bytes program = CCR_TRY(services.keeper.load_program(need.spec));
@@ -27,10 +27,16 @@ Result<protocol::Member> find_host(Services& services, control::Need need,
   };
   Result<protocol::Member> placed = place();
   const auto has_spare = [&](const auto& host) { return host.has_old_image(need.spec.id); };
-  if (placed || std::ranges::none_of(CCR_TRY(services.directory.hosts()), has_spare)) return placed;
-  if (const std::shared_ptr<witness::Store> store = source.lock())
+  if (placed) return placed;
+  if (std::ranges::any_of(CCR_TRY(services.directory.hosts()), has_spare)) {
+    const std::shared_ptr<witness::Store> store = source.lock();
+    if (!store) return placed;
     need.source_progress = CCR_TRY(rehearse(*store, index));
-  return need.source_progress ? place() : placed;
+    if (placed = place(); placed) return placed;
+  }
+  if (!need.avoid.empty()) return placed;  // one of those may have room
+  need.evicts = true;
+  return place();
 }
 
 }  // namespace
@@ -61,6 +67,10 @@ void Copy::place_restore(const protocol::HostWish& wish) {
   const bool is_thorough = wish.avoid.empty() && began >= next_rehearsal_;
   const protocol::Log& log = node_->replica()->holding()->log;
   control::Need need{current_spec(spec_, node_->record()), wish.role, wish.avoid, wish.wanted, node_->self()};
+  const protocol::Record& record = node_->record();
+  if (const auto seat = std::ranges::find(record.notaries, record.primary.host, &protocol::Notary::host);
+      seat != record.notaries.end())
+    need.last_host = *seat;
   in_background(
       [&services = services_, need, source = std::weak_ptr(is_thorough ? disk_->store() : nullptr),
        index = log.last_epoch_end(log.last().index)] { return find_host(services, need, source, index); },

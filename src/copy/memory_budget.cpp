@@ -53,6 +53,23 @@ Result<MemoryBudget::ImagePtr> MemoryBudget::adopt_image(Fd memory, const protoc
   return image;
 }
 
+Result<MemoryBudget::ImagePtr> MemoryBudget::overdraw_image(const protocol::Spec& spec) {
+  ImagePtr image = CCR_TRY(image::Image::create(spec.image_bytes));
+  const std::lock_guard lock(mutex_);
+  claims_.push_back({image, spec.heap_bytes});
+  return image;
+}
+
+uint64_t MemoryBudget::overdraft() {
+  return std::max(used() + (overcommit_ ? kBlockSize : 0), capacity_) - capacity_;
+}
+
+uint64_t MemoryBudget::bytes_of(const ImagePtr& image) {
+  const std::lock_guard lock(mutex_);
+  const auto claim = std::ranges::find(claims_, image, [](const Claim& one) { return one.image.lock(); });
+  return claim == claims_.end() ? 0 : bytes_of(*claim);
+}
+
 bool MemoryBudget::has_room(uint64_t bytes) { return !overcommit_ || used() + bytes <= capacity_; }
 
 uint64_t MemoryBudget::used() {

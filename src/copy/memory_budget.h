@@ -20,10 +20,13 @@ class MemoryBudget {
   // The memory of `old`, at a size that is no smaller. Image::fit makes it that large.
   Result<ImagePtr> share_image(const protocol::Spec& spec, const ImagePtr& old);
   Result<ImagePtr> adopt_image(Fd memory, const protocol::Spec& spec);  // it is here already, room or not
-  bool has_room(uint64_t bytes);                                        // for an image to grow
+  Result<ImagePtr> overdraw_image(const protocol::Spec& spec);  // it must stay empty until overdraft() is 0
+  bool has_room(uint64_t bytes);                                // for an image to grow
 
   uint64_t capacity() const { return capacity_; }
   uint64_t used();
+  uint64_t overdraft();
+  uint64_t bytes_of(const ImagePtr& image);  // that count as used
 
  private:
   struct Claim {

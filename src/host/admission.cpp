@@ -7,6 +7,7 @@
 #include "base/hash.h"
 #include "channel/cpu_names.h"
 #include "control/client.h"
+#include "host/eviction.h"
 #include "witness/manifest.h"
 #include "witness/salvage.h"
 
@@ -59,6 +60,7 @@ std::optional<copy::OldImage> close_if_spare(const CopyRef& old, std::string_vie
 Result<copy::OldImage> image_for_standby(Services& services, Copies& copies,
                                          const control::Admission& admission) {
   const protocol::Spec& spec = admission.spec;
+  CCR_TRY(check_not_evicting(services));
   std::optional<copy::OldImage> reused = services.old_images.take(spec.id);
   std::shared_ptr<image::Image> to_replace;  // if this one is an upgrade's
   for (const CopyRef& old : copies_like(copies, admission)) {
@@ -106,7 +108,13 @@ Result<std::shared_ptr<image::Image>> image_for_primary(Services& services, Copi
   const protocol::Spec& spec = admission.spec;
   services.old_images.take(spec.id);  // no recovery can use it
   Result<std::shared_ptr<image::Image>> image = services.memory.create_image(spec);
-  if (image || !admission.source || !admission.source_progress) return image;
+  if (image || !admission.source) return image;
+  if (admission.evicts) {
+    return create_image_by_eviction(services, copies, spec,
+                                    fmt::format("{} is down, and needs its memory", spec.name),
+                                    [](const protocol::Spec&) { return true; });
+  }
+  if (!admission.source_progress) return image;
   const protocol::Lookup stored = CCR_TRY(services.notaries.lookup(spec));
   if (*admission.source_progress < stored.floor ||
       !CCR_TRY(is_up_to_date(services, *admission.source, stored)))

@@ -288,6 +288,11 @@ Result<> Requests::replace(protocol::WorkloadId workload, Role role, const std::
   });
 }
 
+Result<> Requests::evict(protocol::WorkloadId workload, protocol::CopyId standby, const std::string& reason) {
+  return with_primary(
+      workload, [&](protocol::Primary& primary) { return primary.evict(standby, reason, Clock::now()); });
+}
+
 Result<control::Verification> Requests::verify(protocol::WorkloadId workload, protocol::CopyId in_doubt) {
   return verify_copies(services_, CCR_TRY(find_primary(workload)), in_doubt);
 }

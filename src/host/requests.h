@@ -31,6 +31,7 @@ class Requests final : public control::Handler {
   Result<> switchover(protocol::WorkloadId workload, bool may_settle_dispute) override;
   Result<> replace(protocol::WorkloadId workload, protocol::Role role, const std::string& target,
                    protocol::CopyId leaving) override;
+  Result<> evict(protocol::WorkloadId workload, protocol::CopyId standby, const std::string& reason) override;
   Result<control::UpgradeReport> upgrade(const control::Upgrade& request,
                                          const std::function<bool()>& caller_gone) override {
     return host::upgrade(services_, copies_, request, caller_gone);

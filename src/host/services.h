@@ -44,6 +44,7 @@ struct Services final : copy::Keeper, copy::Services {
   FillPreludes fill_preludes;
   ArchivedWitnesses archived_witnesses{*this};
   std::atomic<bool> is_leaving = false;          // a new process is taking over, so this one takes no copies
+  std::atomic<bool> is_evicting = false;         // see host/eviction.h
   std::unique_ptr<ccr::notary::Service> notary;  // these two from before the first request
   std::optional<ccr::notary::Upkeep> notary_upkeep;
   std::function<Result<>(const Path&, bool check_at_once)> open_copy;  // makes a copy of a folder; blocks

@@ -82,6 +82,7 @@ class Node {
   const std::string& takeover_cause() const { return takeover_cause_; }
   // No primary counts on it, as of a record read since then: a resync may take its place (R11).
   bool is_spare(Time read_since) const;
+  bool is_evicted(Time read_since) const;  // the same, and two witnesses have all that it has (R15)
   // If not empty, why the owner must now drop the node and its copy.
   const std::string& discarded() const { return discarded_; }
   // Or it keeps a whole replica or a bridge for now, which then asks again after its next read of etcd.

@@ -36,6 +36,10 @@ bool Node::is_spare(Time read_since) const {
   return unused && !record().names(self_.id);
 }
 
+bool Node::is_evicted(Time read_since) const {
+  return self_.role == Role::kStandby && is_spare(read_since) && record().witnesses().size() >= kWitnesses;
+}
+
 // R11: an unrecorded copy that is whole stays until the workload is protected again.
 void Node::consider_discarding(Time now) {
   const Time addressed = suspicion_->addressed();

@@ -38,6 +38,7 @@ class MockHandler : public control::Handler {
   MOCK_METHOD(Result<>, switchover, (protocol::WorkloadId, bool), (override));
   MOCK_METHOD(Result<>, replace, (protocol::WorkloadId, protocol::Role, const std::string&, protocol::CopyId),
               (override));
+  MOCK_METHOD(Result<>, evict, (protocol::WorkloadId, protocol::CopyId, const std::string&), (override));
   MOCK_METHOD(Result<control::UpgradeReport>, upgrade,
               (const control::Upgrade&, const std::function<bool()>&), (override));
   MOCK_METHOD(Result<control::Verification>, verify, (protocol::WorkloadId, protocol::CopyId), (override));

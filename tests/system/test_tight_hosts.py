@@ -3,7 +3,9 @@
 import random
 
 from fault_run.trial import PRIMARY, STANDBY, WITNESS
-from harness.processes import run
+from harness.control import ROLES, Workload
+from harness.processes import program, run
+from harness.scope import wait_for
 from test_keeping import PATIENCE, Counter
 from test_stored_copies import flip
 
@@ -103,3 +105,23 @@ def test_a_deposed_copy_makes_no_room_for_damaged_witnesses(start_cluster):
     cluster.repair()
     assert f"from the copy on {PRIMARY}" in run(cluster.control.command("recover", "kv", "--force", "--yes"))
     assert int(store.ask(b"INCR", b"n")[1:]) > sound  # it may have run a request that waited for it
+
+
+def test_a_restore_evicts_the_standby_that_took_the_spare_host(start_cluster):
+    one_guest = ["--roles=primary,witness", *ONE_COPY]
+    flags = {"host0": one_guest, "host1": ["--roles=standby"], "host3": one_guest, "host4": one_guest}
+    cluster = start_cluster(hosts=5, notaries=7, overcommit=False, flags={**flags, "host2": ["--roles=witness"]})
+    store = Counter(cluster)
+    other = Workload("other", 9001, "64MiB", [program(cluster.binaries, "ccr-kv")])
+    cluster.control.create(other, dict(zip(ROLES, ("host3", "host1", "host2"))))
+    cluster.kill("host1")
+
+    def holders():
+        return [name for name, row in cluster.status().items() if row["standby"] == "host4"]
+
+    (holder,) = wait_for("one of them to take the spare host", holders, PATIENCE)
+    down = "other" if holder == "kv" else "kv"
+    cluster.kill(cluster.status()[down]["primary"])
+    wait_for("the restore", lambda: cluster.status()[down]["primary"] == "host4", PATIENCE)
+    assert f"it was evicted: {down} is down" in cluster.processes["host4"].output()
+    store.count()

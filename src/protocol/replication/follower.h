@@ -113,6 +113,7 @@ class Follower {
   bool is_overdue = false;     // by that, so it should step aside
   Duration overdue_after{};    // the wait that last made it so
   bool has_successor = false;  // it stays slow, and another is being filled in its place
+  std::string evicted_for;     // if not empty, a swap should drop this standby, though it is well (R15)
 
  private:
   void on_ack(const Ack& ack, const Log& log, Time now);

@@ -55,8 +55,8 @@ void Membership::tick(Time now) {
 }
 
 bool Membership::stays(const Follower& follower, Time now) const {
-  return follower.recorded && !follower.is_overdue && !followers_.failure(follower, now) &&
-         !holds_up_its_successor(follower, now);
+  return follower.recorded && !follower.is_overdue && follower.evicted_for.empty() &&
+         !followers_.failure(follower, now) && !holds_up_its_successor(follower, now);
 }
 
 // A witness joins once all that stay hold a fresh epoch, which a last disk that has stalled never would.
@@ -127,8 +127,8 @@ std::vector<Member> Membership::laggards_beside(const Set& set, Time now) const 
     const auto is_same_place = [&](const Follower* other) {
       return other->member().role == one.member().role && other->member().host == one.member().host;
     };
-    if (one.is_named() && !followers_.is_lost(one, now) && cover.has_place_for(one.member()) &&
-        std::ranges::none_of(set, is_same_place)) {
+    if (one.is_named() && one.evicted_for.empty() && !followers_.is_lost(one, now) &&
+        cover.has_place_for(one.member()) && std::ranges::none_of(set, is_same_place)) {
       laggards.push_back(one.member());
     }
   }

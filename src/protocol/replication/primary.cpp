@@ -258,6 +258,11 @@ Result<> Primary::switch_over(Time now) {
   return {};
 }
 
+Result<> Primary::evict(CopyId standby, const std::string& reason, Time now) {
+  if (stopping_ || frozen_ || switching_since_) return fail("its primary is being replaced");
+  return replicas_.evict(standby, reason, now);
+}
+
 void Primary::on_compared(std::optional<uint64_t> own, const std::vector<Digested>& replicas) {
   for (const CopyId outvoted : dispute_.judge(own, replicas)) {
     if (Follower* wrong = followers_.find(outvoted)) wrong->give_up("its copy differs from the others");

@@ -70,6 +70,7 @@ class Primary {
   Checkpoint take_checkpoint();  // while frozen, at an epoch's end
 
   Result<> switch_over(Time now);
+  Result<> evict(CopyId standby, const std::string& reason, Time now);                   // R15
   Status status(Time now) const;                                                         // R9
   void on_compared(std::optional<uint64_t> own, const std::vector<Digested>& replicas);  // by `ccr verify`
   // What status() repeats for want of fresh answers, after a rest. A report first waits for a round (Q4).

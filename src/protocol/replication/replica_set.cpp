@@ -7,7 +7,8 @@ namespace {
 
 constexpr Duration kCatchUpLimit = 2s;
 constexpr Duration kDismissalInterval = 10s;
-constexpr Index kCaughtUpWithin = 8;  // entries
+constexpr Duration kEvictWithin = 2s;  // its host has stopped waiting soon after
+constexpr Index kCaughtUpWithin = 8;   // entries
 // A host that has restarted may admit a new witness just before its old one answers.
 constexpr Duration kAwaitOldCopyFor = 300ms;
 constexpr Duration kAwaitRestartFor = 250ms;  // of a witness's daemon, before its image is sent elsewhere
@@ -87,6 +88,35 @@ Result<> ReplicaSet::replace(Role role, const std::string& host, CopyId leaving)
   return search_.replace(follower->member(), host);
 }
 
+Result<> ReplicaSet::check_standby_is_spare() const {
+  if (context_.record().dispute.open) return fail("`ccr verify` found that its copies differ");
+  return second_disk_.has_two_sound_witnesses() ? Result<>() : fail("it has only one sound witness");
+}
+
+// A named one gets entries until the swap is sealed, so that a swap which fails costs nothing.
+Result<> ReplicaSet::evict(CopyId standby, const std::string& reason, Time now) {
+  CCR_TRY(check_standby_is_spare());
+  Follower* follower = followers_.find(standby);
+  const auto recruit =
+      std::ranges::find(recruits_, standby, [](const Recruit& one) { return one.member.id; });
+  if (follower != nullptr && follower->member().role != Role::kStandby) return fail("it is no standby");
+  if (follower != nullptr && (follower->is_named() || follower->proposed)) {
+    follower->evicted_for = reason;
+    evicts_until_ = now + kEvictWithin;
+  } else if (recruit != recruits_.end()) {
+    drop(*recruit, reason, now);
+    recruits_.erase(recruit);
+  }
+  return {};
+}
+
+void ReplicaSet::end_stale_evictions(Time now) {
+  for (Follower& one : followers_) {
+    if (one.evicted_for.empty() || one.leaving) continue;
+    if (now >= evicts_until_ || !check_standby_is_spare()) one.evicted_for.clear();
+  }
+}
+
 void ReplicaSet::close() {
   for (const Recruit& recruit : recruits_) {
     if (!recruit.started) context_.network.disconnect(recruit.member.id);
@@ -101,6 +131,7 @@ void ReplicaSet::follow_record(Time now) {
   for (Follower& follower : followers_) {
     const CopyId id = follower.member().id;
     std::optional<Failure> failure = followers_.failure(follower, now);  // judged while it is still awaited
+    if (!follower.evicted_for.empty()) failure = Failure{Failure::Kind::kLost, follower.evicted_for};
     const bool steps_aside = !failure && follower.is_overdue && record.has_laggard(id);
     if (!failure && follower.leaving) failure = kFellBehind;
     const bool is_removed = follower.is_named() && !record.names(id);
@@ -156,6 +187,7 @@ void ReplicaSet::tick(bool may_swap, Time now) {
   if (context_.record().dispute.open) search_.cancel_replacement();
   drop_witness_beside_another(followers_, now);
   take_answers(now);
+  end_stale_evictions(now);
   leave_slow_hosts(now);
   laggard_is_ready_ = false;
   for (Follower& follower : followers_) {

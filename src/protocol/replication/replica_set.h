@@ -27,6 +27,8 @@ class ReplicaSet {
 
   // With one on that host, or on any. `leaving` is any named replica, or 0 for Record::replica(role).
   Result<> replace(Role role, const std::string& host, CopyId leaving = 0);
+  // Drops that standby with no successor, unless a reply may come to depend on it first (R15).
+  Result<> evict(CopyId standby, const std::string& reason, Time now);
   void close();                 // the Repair goes on
   void take_answers(Time now);  // that the Repair has
 
@@ -57,6 +59,8 @@ class ReplicaSet {
   Cover cover(Time now, CopyId without = 0) const;
   bool is_awaited_back(const Follower& follower, Time now) const;
   CopyId faltering_last_disk(Time now) const;  // or 0
+  Result<> check_standby_is_spare() const;
+  void end_stale_evictions(Time now);
   void seek_recruit(Time now);
   void leave_slow_hosts(Time now);
   bool runs_steadily(const Follower& laggard, Time now) const;
@@ -81,6 +85,7 @@ class ReplicaSet {
   Membership membership_;
   bool laggard_is_ready_ = false;
   uint64_t lags_ = 0;
+  Time evicts_until_{};
   std::map<Role, Time> spare_again_;  // from when a recruit may again be dismissed
   std::map<Role, std::string> losses_;
 };

@@ -28,7 +28,8 @@ class SecondDisk {
   Index cleared() const { return cleared_; }
   Index cleared_by(const Set& set, Time now) const;  // if those replicas were the ones in sync
   void describe_to(Cover& cover, Time now) const;
-  bool asks(const Follower& follower) const;  // to keep a stopgap log
+  bool asks(const Follower& follower) const;                                 // to keep a stopgap log
+  bool has_two_sound_witnesses() const { return has_two_sound_witnesses_; }  // as of the last tick
 
  private:
   bool are_apart(const std::string& host, const std::string& other) const {
@@ -53,6 +54,7 @@ class SecondDisk {
   Index cleared_ = 0;
   bool had_failed_log_ = false;
   bool asks_standby_ = false;
+  bool has_two_sound_witnesses_ = false;
   std::string witness_host_;  // where a log would be of no use
 };
 
