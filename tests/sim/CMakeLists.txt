@@ -4,7 +4,7 @@ add_library(ccr_simulator OBJECT ${sources} ${PROJECT_SOURCE_DIR}/src/cli/recove
             ${PROJECT_SOURCE_DIR}/src/cli/evidence.cpp ${PROJECT_SOURCE_DIR}/src/cli/best_copy.cpp
             ${PROJECT_SOURCE_DIR}/src/cli/fence.cpp
             ${PROJECT_SOURCE_DIR}/src/copy/shared_link.cpp)
-target_link_libraries(ccr_simulator PUBLIC ccr_options ccr_protocol)
+target_link_libraries(ccr_simulator PUBLIC ccr_options ccr_protocol tcp_stand_in)
 
 ccr_program(ccr-sim SOURCES main.cpp LINKS ccr_simulator CLI11::CLI11)
 file(GLOB scenarios CONFIGURE_DEPENDS *_test.cpp)
@@ -21,7 +21,9 @@ foreach(shard RANGE 15)
 endforeach()
 if(CCR_SANITIZE)
   add_test(NAME simulation COMMAND ccr-sim --seeds 0:410 --jobs 2)
+  add_test(NAME simulation_by_address COMMAND ccr-sim --address --seeds 0:40 --jobs 2)
 else()
   add_test(NAME simulation COMMAND ccr-sim --seeds 0:5500 --jobs 4)
+  add_test(NAME simulation_by_address COMMAND ccr-sim --address --seeds 0:600 --jobs 4)
 endif()
 set_tests_properties(simulation PROPERTIES COST 200)  # the longest starts first

@@ -47,6 +47,11 @@ Cluster::Cluster(World& in, const Shape& of, const Cluster* beside)
   Record created{.primary = first};
   created.spec.fixed_epoch_ns = shape.fixed_epoch / 1ns;
   if (shape.dials) created.spec.streams = StreamKind::kExtended;
+  if (shape.has_address) {
+    created.spec.address = "10.0.0.2/24";
+    created.spec.port = Subnet::kPort;
+    subnet.emplace(*this);
+  }
   create(std::move(created));
   observer.facts(first.id).whole = true;
   Copy& copy = add_copy(hosts.at(shape.first_host), first, nullptr, record(), etcd.state().revision);
@@ -147,6 +152,7 @@ bool Cluster::is_protected() {
 }
 
 bool Cluster::all_answered() const {
+  if (subnet) return subnet->all_answered();
   return std::ranges::all_of(gateways_, [](const Gateway& gateway) {
     return !gateway.alive() || (gateway.connected() && gateway.all_answered());
   });
@@ -173,7 +179,8 @@ bool Cluster::could_serve() {
       return works(gateway) && gateway.talks_to(first.machine) && gateway.talks_to(second.machine);
     };
     return &first != &second && is_sound(second) && reaches_two_disks(first) &&
-           first.machine.talks_to(second.machine) && std::ranges::any_of(gateway_machines, reaches_both);
+           first.machine.talks_to(second.machine) &&
+           (subnet || std::ranges::any_of(gateway_machines, reaches_both));
   };
   const auto is_usable = [&](const Copy* copy) {
     return copy != nullptr && copy->facts().whole && !copy->facts().destroyed && is_sound(copy->host()) &&

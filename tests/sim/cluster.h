@@ -4,6 +4,7 @@
 #include "tests/sim/copy.h"
 #include "tests/sim/gateway.h"
 #include "tests/sim/notaries.h"
+#include "tests/sim/subnet.h"
 
 namespace ccr::sim {
 
@@ -26,8 +27,10 @@ struct Shape {
   bool fragile_images = false;  // a guest that stops may spoil its image
   bool hides_culprits = false;  // a crash names no input
   bool carries_pulses = true;
-  bool dials = false;           // its guest
-  bool gateway_folder = false;  // the first gateway has --data
+  bool dials = false;                // its guest
+  bool gateway_folder = false;       // the first gateway has --data
+  bool has_address = false;          // in place of gateways
+  uint64_t client_loss_percent = 0;  // of its packets. As many are late, or come twice
   size_t first_host = 0;
   std::string standby_host;  // if not empty, it takes the standby while it can, and nothing else
 };
@@ -145,6 +148,7 @@ class Cluster {
   std::deque<Host> hosts;
   std::deque<Host> notary_hosts;  // they take no copies
   std::deque<Machine> gateway_machines;
+  std::optional<Subnet> subnet;         // of an address
   std::optional<Record> served_record;  // in the one gateway's folder
   Machine console{world, "console"};
   Operator command{world, console};

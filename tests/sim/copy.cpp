@@ -26,12 +26,14 @@ Copy::Copy(Cluster& cluster, Host& host, const Member& member, std::shared_ptr<D
   Network& network = *this;
   node_ = std::make_unique<Node>(environment, network, member, std::move(known), revision);
   cluster.switchboard.listeners[member.id] = this;
+  if (cluster.subnet && !disk_) address_.emplace(cluster, *this);
 }
 
 void Copy::kill() {
   if (!alive()) return;
   end();
   close_links();
+  if (address_) address_->stop();
   cluster_.switchboard.listeners.erase(id());
   if (disk_) disk_->crash(world_.random);
   facts_.destroyed = !disk_ || !facts_.whole;
@@ -54,6 +56,7 @@ void Copy::fail_storage(const std::string& reason, Refusal::Damage damage) {
 
 Time Copy::step(Time now) {
   ++cluster_.steps;
+  if (address_) address_->read(now);
   if (Primary* leading = primary()) step_guest(*leading, now);
   Time due = node_->tick(now);
   if (Replica* replica = node_->replica(); replica != nullptr && replica->apply_released(now)) due = now;
@@ -70,6 +73,7 @@ Time Copy::step(Time now) {
       leading != nullptr && leading->term() == node_->record().term && leading->released() != 0)
     observer_.on_note(facts_,
                       {node_->record().generation, leading->term(), leading->gateways().released_progress()});
+  if (address_) due = std::min(due, address_->write(now));
   check_queues();
   if (!node_->discarded().empty()) offer_to_close(node_->discarded());
   return due;
@@ -89,6 +93,7 @@ void Copy::step_guest(Primary& primary, Time now) {
     const bool intact = !cluster_.shape.fragile_images || world_.random.one_in(2);
     facts_.destroyed = !intact || applied_.ends_epoch == 0;
     facts_.fenced_at = primary.term();
+    if (address_) address_->end_term(!facts_.destroyed && primary.parting());
     node_->on_guest_stopped(intact, now);
     facts_.destroyed |= !node_->replica()->is_complete();
     return;
@@ -113,6 +118,8 @@ void Copy::advance(const Position& position, ByteView pages) {
   observer_.on_entry(applied_, position, image_.step);
   applied_ = facts_.held = position;
   unreleased_.push_back(position);
+  if (address_ && position == primary()->log().last())
+    cluster_.subnet->on_entry(position, primary()->streams());
 }
 
 void Copy::observe(Primary& primary) {
@@ -121,7 +128,11 @@ void Copy::observe(Primary& primary) {
     observer_.on_inherited(facts_, {node_->record().generation, primary.term(), *inherited_progress_});
   }
   while (applied_.index < primary.log().last().index) {  // the empty epochs that a primary closes by itself
-    std::vector<StreamUpdate> mark;                      // all that such an entry may hold
+    if (address_ && applied_.index + 1 == primary.log().last().index) {  // it may change connections
+      advance(primary.log().last(), {});
+      break;
+    }
+    std::vector<StreamUpdate> mark;  // all that such an entry may hold
     if (applied_.index >= primary.log().base().index)
       mark = Streams::decode(primary.log().entry(applied_.index + 1)).value();
     std::erase_if(mark, [](const StreamUpdate& update) { return update.gateway != kOutageMark; });
@@ -132,6 +143,7 @@ void Copy::observe(Primary& primary) {
   std::optional<Position> released;
   for (; !unreleased_.empty() && unreleased_.front().index <= primary.released(); unreleased_.pop_front()) {
     released = unreleased_.front();
+    if (address_) cluster_.subnet->on_release(*released);
   }
   if (released) observer_.on_release(facts_, *released, *inherited_progress_);
 }
@@ -332,6 +344,7 @@ void Copy::run_guest() {
   observer_.on_resume(facts_, applied_, image_.step, image_.seal == image_.sum());
   guest_ = std::make_unique<ToyGuest>(world_.random, observer_, image_, cluster_.shape.ballast,
                                       cluster_.shape.event_bytes, cluster_.shape.ring_events);
+  if (address_) guest_->take_bytes();
   pacing_ = GuestPacing(cluster_.shape.ballast == 0);
   stored_.clear();
   unreleased_.clear();

@@ -6,6 +6,7 @@
 #include "control/extension.h"
 #include "copy/shared_link.h"
 #include "protocol/node.h"
+#include "tests/sim/address.h"
 #include "tests/sim/disk.h"
 #include "tests/sim/guest_pacing.h"
 
@@ -124,6 +125,7 @@ class Copy final : public Endpoint, private Environment {
   uint64_t placements_ = 0;
 
   std::unique_ptr<Node> node_;
+  std::optional<Address> address_;
 };
 
 }  // namespace ccr::sim

@@ -29,6 +29,7 @@ Faults::Faults(Cluster& cluster) : cluster_(cluster), world_(cluster.world), ran
       &Faults::lose_disks,  &Faults::lose_witness,   &Faults::lose_notary,    &Faults::drain_notary,
       &Faults::refuse_links};
   for (uint64_t left = 2 + random_.below(7); left > 0; --left) kinds_.push_back(random_.pick(kAll));
+  if (cluster.subnet) kinds_.push_back(random_.one_in(2) ? &Faults::upgrade : &Faults::send_poison);
 }
 
 void Faults::inject() {
@@ -70,7 +71,8 @@ Host& Faults::victim() {
 }
 
 Machine& Faults::party() {
-  return !single_ && random_.one_in(5) ? random_.pick(cluster_.gateway_machines) : victim().machine;
+  return !single_ && !cluster_.subnet && random_.one_in(5) ? random_.pick(cluster_.gateway_machines)
+                                                           : victim().machine;
 }
 
 Duration Faults::duration() {
@@ -240,7 +242,7 @@ void Faults::refuse_links() {
   one->refused.insert(other);
   begin(fmt::format("refuse {} at {}", one->name(), other->name()),
         [one, other] { one->refused.erase(one->refused.find(other)); });
-  if (random_.one_in(2)) cut({&random_.pick(cluster_.gateway_machines)}, {one}, true);
+  if (!cluster_.subnet && random_.one_in(2)) cut({&random_.pick(cluster_.gateway_machines)}, {one}, true);
 }
 
 void Faults::partition() {
@@ -268,7 +270,9 @@ void Faults::narrow_link() {
         [&machine] { machine.entry_time = {}; });
 }
 
-void Faults::kill_gateway() { take_down(random_.pick(cluster_.gateway_machines)); }
+void Faults::kill_gateway() {
+  cluster_.subnet ? crash() : take_down(random_.pick(cluster_.gateway_machines));
+}
 
 void Faults::crash_with_etcd_leader() {
   crash();
@@ -379,6 +383,11 @@ void Faults::crash_guest() {
 }
 
 void Faults::send_poison() {
+  if (cluster_.subnet) {
+    world_.trace("FAULT send poison");
+    return cluster_.subnet->send_request(random_.one_in(4) ? Request::Effect::kHang
+                                                           : Request::Effect::kCrash);
+  }
   Gateway* gateway = cluster_.gateway_on(random_.pick(cluster_.gateway_machines));
   if (gateway == nullptr) return;
   world_.trace("FAULT send poison through {}", gateway->machine().name());
@@ -389,6 +398,13 @@ void Faults::send_poison() {
 void Faults::switch_over() {
   command("switch over",
           [](Copy& copy, Primary& primary) { (void)primary.switch_over(copy.machine().clock()); });
+}
+
+// The model makes an heir for each copy, and a real upgrade always fills two witnesses.
+void Faults::upgrade() {
+  command("upgrade", [in_place = random_.one_in(2)](Copy& copy, Primary&) {
+    if (copy.node().record().witnesses().size() == 2) copy.upgrade(in_place);
+  });
 }
 
 void Faults::replace() {

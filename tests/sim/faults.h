@@ -72,6 +72,7 @@ class Faults {
   void send_poison();
   void switch_over();
   void replace();
+  void upgrade();
 
   Cluster& cluster_;
   World& world_;

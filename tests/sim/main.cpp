@@ -12,9 +12,9 @@ namespace {
 // What all threads have found.
 class Tally {
  public:
-  void run_seed(uint64_t seed, Trace trace) {
+  void run_seed(uint64_t seed, Trace trace, bool has_address) {
     try {
-      const Outcome outcome = run(seed, trace);
+      const Outcome outcome = run(seed, trace, has_address);
       const std::lock_guard lock(mutex_);
       ++endings_.at(static_cast<size_t>(outcome.ending));
       longest_pause_ = std::max(longest_pause_, {outcome.pause, seed});
@@ -58,6 +58,8 @@ int main(int argc, char** argv) {
   range->type_name("A:B")->excludes(one);
   app.add_option("--jobs", jobs, "Threads")->check(CLI::Range(1, 1024));
   app.add_option("--max-failures", max_failures, "Stop after this many")->check(CLI::PositiveNumber);
+  bool has_address = false;
+  app.add_flag("--address", has_address, "The workload has an address in place of gateways");
   bool events = false;
   bool messages = false;
   app.add_flag("--trace", events, "Print faults, records and changes of role")->needs(one);
@@ -71,7 +73,7 @@ int main(int argc, char** argv) {
   for (std::jthread& thread : threads) {
     thread = std::jthread([&] {
       for (uint64_t seed = next++; seed < seeds.second && tally.failures < max_failures; seed = next++) {
-        tally.run_seed(seed, trace);
+        tally.run_seed(seed, trace, has_address);
       }
     });
   }

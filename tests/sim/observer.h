@@ -86,6 +86,7 @@ class Observer {
   void on_releasing(Term term, bool is_taken);
   void check_lookup(const Lookup& lookup) const;
   void check_reply(Step step) const;
+  bool follows(Step step, Step earlier) const { return steps_.includes(step, earlier); }
   void on_dial(ConnectionId connection, Step step);  // by a gateway
   size_t dials() const { return dialled_.size(); }
   void check_ack(const Facts& replica, const Ack& ack) const;

@@ -79,8 +79,9 @@ Ending run_single_fault(Cluster& cluster, Faults& faults) {
   cluster.world.run_for(2500ms);
   faults.heal();
   require(settle(cluster), "one fault left the workload unprotected, or input unanswered");
-  require(cluster.longest_wait < 1s, "promise 6: one fault paused a client for {} ms",
-          cluster.longest_wait / 1ms);
+  // A client of an address resends by its own timer, which doubles.
+  require(cluster.longest_wait < (cluster.shape.has_address ? 2s : 1s),
+          "promise 6: one fault paused a client for {} ms", cluster.longest_wait / 1ms);
   require(cluster.resets == 0, "promise 6: one fault reset clients");
   return Ending::kSingleFault;
 }
@@ -286,15 +287,21 @@ void run_on_shared_disks(uint64_t seed, Trace trace) {
   }
 }
 
-Outcome run(uint64_t seed, Trace trace) {
+Outcome run(uint64_t seed, Trace trace, bool has_address) {
   World world(seed, trace);
   Random& random = world.random;
   const uint64_t draw = random.below(150);
   const bool stormy = draw >= 20 && draw < 100;
-  bool is_stored = draw < 110;
+  bool is_stored = draw < 110 && !has_address;
   Shape shape = draw_shape(random, stormy, is_stored);
   shape.gateway_folder = draw % 3 == 0;
   shape.dials = seed % 8 == 7 && !is_stored;
+  if (has_address) {
+    shape.has_address = true;
+    shape.gateways = 0;
+    shape.dials = seed % 2 == 1;
+    shape.client_loss_percent = draw >= 20 && random.one_in(2) ? 1 + random.below(10) : 0;
+  }
   Cluster cluster(world, shape);
   for (Machine* machine : cluster.machines()) machine->bend_clock(0s, 97 + random.below(7));
   for (Host& host : cluster.hosts) {

@@ -42,7 +42,7 @@ struct Outcome {
   bool operator==(const Outcome&) const = default;
 };
 
-Outcome run(uint64_t seed, Trace trace);  // throws a Violation
+Outcome run(uint64_t seed, Trace trace, bool has_address = false);  // throws a Violation
 // A storm, with all hosts on two disks. It throws as run() does.
 void run_on_shared_disks(uint64_t seed, Trace trace);
 

@@ -23,7 +23,7 @@ void Image::apply(ByteView pages) {
 
 bool ToyGuest::push(const Event& event) {
   if (inbox_.size() >= ring_events_) return false;
-  inbox_.push_back({event.kind, event.connection, Reader(event.data).fixed<Request>()});
+  inbox_.push_back({event.kind, event.connection, Bytes(event.data.begin(), event.data.end())});
   return true;
 }
 
@@ -85,12 +85,20 @@ void ToyGuest::close(ConnectionId id) {
 }
 
 void ToyGuest::handle(const Queued& event) {
+  if (!takes_bytes_) return handle(event, Reader(event.data).fixed<Request>());
+  if (event.kind != EventKind::kData) return handle(event, {});
+  for (const uint8_t byte : event.data) {
+    if (!crash_) handle(event, {byte % kByteNumbers, static_cast<Request::Effect>(byte / kByteNumbers)});
+  }
+}
+
+void ToyGuest::handle(const Queued& event, const Request& request) {
   if (event.kind == EventKind::kRoute) return void(route_ = event.connection);
   if (event.kind == EventKind::kOpen && is_outbound(event.connection)) return;
   Image::Connection* connection = find(event.connection);
   if (connection == nullptr && (event.kind == EventKind::kData || event.kind == EventKind::kClose)) return;
-  if (doomed_ || event.request.effect != Request::Effect::kNone) {
-    hangs_ = event.request.effect == Request::Effect::kHang;
+  if (doomed_ || request.effect != Request::Effect::kNone) {
+    hangs_ = request.effect == Request::Effect::kHang;
     crash_ = {doomed_ ? "bad luck" : "bad input", false, event.kind, event.connection};
     return;
   }
@@ -101,8 +109,8 @@ void ToyGuest::handle(const Queued& event) {
     *find(0) = {event.connection, 0};
   } else if (event.kind == EventKind::kData) {
     ++connection->requests;
-    require(event.request.number == connection->requests, "R7: the guest got request {} in place of {}",
-            event.request.number, connection->requests);
+    require(request.number == connection->requests % (takes_bytes_ ? kByteNumbers : UINT64_MAX),
+            "R7: the guest got request {} in place of {}", request.number, connection->requests);
     append_event(output_,
                  {EventKind::kData, event.connection, bytes_of(Reply{connection->requests, image_.step})});
   } else if (event.kind == EventKind::kSignal) {

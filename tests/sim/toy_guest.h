@@ -20,6 +20,12 @@ struct Reply {
   Step step = 0;
 };
 
+// At an address, since TCP may cut a longer one anywhere. The number is modulo kByteNumbers.
+inline constexpr uint64_t kByteNumbers = 64;
+inline uint8_t byte_of(const Request& request) {
+  return request.number % kByteNumbers + static_cast<uint64_t>(request.effect) * kByteNumbers;
+}
+
 template <typename T>
 ByteView bytes_of(const T& value) {
   return {reinterpret_cast<const uint8_t*>(&value), sizeof value};
@@ -59,6 +65,7 @@ class ToyGuest {
         ring_events_(ring_events) {}
 
   bool push(const Event& event);
+  void take_bytes() { takes_bytes_ = true; }  // a request is then one byte
   void fire_timer() { timer_due_ = true; }
   void doom() { doomed_ = true; }  // its next callback crashes, whatever it is
   bool has_work() const { return !crash_ && (timer_due_ || !inbox_.empty() || !chunks_.empty()); }
@@ -72,10 +79,11 @@ class ToyGuest {
   struct Queued {
     EventKind kind;
     ConnectionId connection;
-    Request request;
+    Bytes data;
   };
   void run_epoch(uint64_t most_events);
   void handle(const Queued& event);
+  void handle(const Queued& event, const Request& request);
   void on_timer();
   void keep_dialled();
   void close(ConnectionId id);
@@ -93,6 +101,7 @@ class ToyGuest {
   ConnectionId route_ = 0;
   Bytes output_;
   std::deque<Chunk> chunks_;
+  bool takes_bytes_ = false;
   bool timer_due_ = false;
   bool doomed_ = false;
   bool hangs_ = false;

@@ -1,25 +1,18 @@
-// A simulated primary: a Service and a stand-in guest, on a kernel of model sockets behind the real gates.
+// A simulated primary: a Service and a stand-in guest, on a ModelKernel.
 #pragma once
 
-#include <random>
-
-#include "tests/tcp/model_tcp.h"
+#include "tests/tcp/model_kernel.h"
 #include "tests/tcp/stand_in.h"
 
 namespace ccr::protocol::tcp {
 
-class ModelHost final : Kernel {
+class ModelHost {
  public:
-  struct Wire {
-    std::function<void(Packet)> send;
-    std::function<void()> claim;
-  };
-  ModelHost(const TestCheckpoint& checkpoint, Wire wire, uint64_t seed, const Time& now);
+  ModelHost(const TestCheckpoint& checkpoint, ModelKernel::Wire wire, uint64_t seed, const Time& now);
 
-  // Its kernel, which goes on while the process is frozen.
+  // These go on while the process is frozen.
   void receive(Packet packet);
-  void tick_kernel();
-  void close_sockets();  // as the kernel does for a process that has died
+  ModelKernel& kernel() { return kernel_; }
 
   // Its process. The Service ticks only when it was called, or has asked to.
   void run();
@@ -31,24 +24,9 @@ class ModelHost final : Kernel {
   StandIn& guest() { return guest_; }
   Time lease() const { return lease_; }
 
-  int captures_lost_percent = 0;
-
  private:
-  class ModelSocket;
-
-  Result<std::unique_ptr<Socket>> open_socket(ConnectionId id, const Handshake& handshake,
-                                              const Gate& gate) override;
-  void send(const Segment& segment, Recipient recipient) override;
-  bool can_reach(const Ip& ip) override { return ip.is_v4(); }
-  void announce() override { wire_.claim(); }
-  void answer(const Neighbour& /*neighbour*/) override { wire_.claim(); }
-  uint64_t random() override;
-
-  Wire wire_;
-  std::mt19937_64 random_;
+  ModelKernel kernel_;
   const Time& now_;
-  std::map<Tuple, ModelSocket*> sockets_;
-  std::vector<Segment> captures_;
   StandIn guest_;
   std::optional<Service> service_;
   Time due_{};

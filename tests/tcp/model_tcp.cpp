@@ -180,6 +180,12 @@ void ModelTcp::tick(Time now) {
   if (next_ == acked_) emit(probe);
 }
 
+Time ModelTcp::due() const {
+  if (state_ >= State::kTimeWait) return Time::max();
+  const bool probes = traits_.keeps_alive && state_ == State::kEstablished;
+  return std::min({ack_at_, resend_at_, probes ? heard_ + kIdleBeforeProbe : Time::max()});
+}
+
 void ModelTcp::write(ByteView bytes, Time now) {
   output_.push(bytes);
   send_data(now);

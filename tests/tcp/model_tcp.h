@@ -31,6 +31,7 @@ class ModelTcp {
 
   void receive(const Packet& packet, Time now);
   void tick(Time now);
+  Time due() const;
   void write(ByteView bytes, Time now);
   void shut_down(Time now);
   Bytes read(size_t most);

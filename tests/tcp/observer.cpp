@@ -16,15 +16,18 @@ auto all_at(const Map& map, const Tuple& tuple) {
 
 void Observer::on_released(const TestEntry& entry) {
   CCR_CHECK(table_.apply(entry.changes.bytes).has_value());
-  for (const auto& [id, record] : table_.records()) {
+  on_released(table_, entry.output);
+}
+
+void Observer::on_released(const Table& table, ByteView output) {
+  for (const auto& [id, record] : table.records()) {
     Known& known = known_[id];
     if (known.handshake.tuple != record.handshake.tuple) by_tuple_.emplace(record.handshake.tuple, &known);
     known = {record.handshake,   record.status, record.input.begin(),
              record.input.end(), known.output,  known.has_finished};
   }
-  ByteView events = entry.output;
-  while (const std::optional<Event> event = take_event(events)) {
-    Known& known = known_[event->connection];
+  while (const std::optional<Event> event = take_event(output)) {
+    Known& known = known_[event->connection & kLocalConnectionMask];
     if (event->kind == EventKind::kData) known.output += event->data.size();
     known.has_finished |= event->kind == EventKind::kShutdown || event->kind == EventKind::kClose;
   }

@@ -8,7 +8,8 @@ namespace ccr::protocol::tcp {
 
 class Observer {
  public:
-  void on_released(const TestEntry& entry);  // each once, in the log's order
+  void on_released(const TestEntry& entry);               // each once, in the log's order
+  void on_released(const Table& table, ByteView output);  // or what some of them have led to
   void go_back_to(const Table& table) { table_ = table; }
   void on_syn(const Segment& syn) { peers_first_[syn.tuple] = syn.header.seq; }
   Result<> judge(const Segment& leaving) const;

@@ -39,14 +39,14 @@ void World::start_primary() {
     if (now_ >= primary.host->lease()) note(fail("the address was claimed without a lease"));
     transmit([this, term] { neighbour_ = term; });
   };
-  primary.host = std::make_unique<ModelHost>(checkpoint, ModelHost::Wire{send, claim}, random_(), now_);
+  primary.host = std::make_unique<ModelHost>(checkpoint, ModelKernel::Wire{send, claim}, random_(), now_);
   if (term > 1) commits_from_ = std::max(commits_from_, now_ + kLease);
 }
 
 void World::fail_over(Fault fault, Duration notice) {
   if (successor_due_ != Time::max()) return;
   Primary& primary = primaries_.back();
-  if (fault == Fault::kKill) primary.host->close_sockets();
+  if (fault == Fault::kKill) primary.host->kernel().close_sockets();
   if (fault == Fault::kFreeze) primary.runs_from = now_ + notice + 1ms * random(1000);
   primary.ends = fault == Fault::kKill || fault == Fault::kPowerCut ? now_ : now_ + notice + 3s;
   successor_due_ = now_ + notice;
@@ -137,10 +137,10 @@ void World::commit(Primary& primary) {
 
 void World::step(Primary& primary) {
   ModelHost& host = *primary.host;
-  host.captures_lost_percent = conditions.loss_percent;
+  host.kernel().captures_lost_percent = conditions.loss_percent;
   host.service().set_most_connections(conditions.most_connections);
   host.guest().set_asleep(is_asleep_);
-  host.tick_kernel();
+  host.kernel().tick();
   commit(primary);
   if (now_ < primary.runs_from) return;
   host.run();

@@ -1,0 +1,46 @@
+// A kernel of model sockets behind the real gates, in place of an edge::Edge. It goes on while the process
+// that has its Service is frozen.
+#pragma once
+
+#include <random>
+
+#include "protocol/tcp/service.h"
+#include "tests/tcp/model_tcp.h"
+
+namespace ccr::protocol::tcp {
+
+class ModelKernel final : public Kernel {
+ public:
+  struct Wire {
+    std::function<void(Packet)> send;
+    std::function<void()> claim;
+  };
+  ModelKernel(Wire wire, uint64_t seed, const Time& now) : wire_(std::move(wire)), random_(seed), now_(now) {}
+
+  void receive(Packet packet);  // only once the Service has started
+  void tick();
+  Time due() const;
+  void close_sockets();         // as it does for a process that has died
+  bool tell(Service& service);  // what has come since the last call. Returns whether anything has
+
+  int captures_lost_percent = 0;
+
+ private:
+  class ModelSocket;
+
+  Result<std::unique_ptr<Socket>> open_socket(ConnectionId id, const Handshake& handshake,
+                                              const Gate& gate) override;
+  void send(const Segment& segment, Recipient recipient) override;
+  bool can_reach(const Ip& ip) override { return ip.is_v4(); }
+  void announce() override { wire_.claim(); }
+  void answer(const Neighbour& /*neighbour*/) override { wire_.claim(); }
+  uint64_t random() override;
+
+  Wire wire_;
+  std::mt19937_64 random_;
+  const Time& now_;
+  std::map<Tuple, ModelSocket*> sockets_;
+  std::vector<Segment> captures_;
+};
+
+}  // namespace ccr::protocol::tcp
