@@ -1,32 +1,17 @@
-// One copy of a workload on this host: a protocol::Node, and the sockets, disk and guest that it commands.
-// It lives on a thread of its own, and other threads reach it only through its mailbox.
+// One copy of a workload on this host: a protocol::Node, its links and its storage. Each turn of its loop
+// goes to the driver of its present role. It lives on a thread of its own, and other threads reach it only
+// through its mailbox.
 #pragma once
 
 #include "base/mapping.h"
-#include "copy/address_server.h"
-#include "copy/appeal.h"
-#include "copy/disk_storage.h"
-#include "copy/guest_load.h"
-#include "copy/image_loan.h"
-#include "copy/memory_storage.h"
-#include "copy/rejoin.h"
-#include "copy/spill.h"
+#include "copy/primary_driver.h"
 #include "copy/stalls.h"
-#include "copy/state_clock.h"
-#include "copy/transfers.h"
-#include "copy/wait_watch.h"
+#include "copy/witness_driver.h"
 #include "directory/routine.h"
 #include "peers/peers.h"
 #include "witness/bridge_log.h"
 
 namespace ccr::copy {
-
-// What an heir gets from the primary whose memory it is to take.
-struct Bequest {
-  ImageLoan loan;
-  image::Lineage lineage;  // back to the old standby's image
-  std::optional<protocol::Member> standby;
-};
 
 class Copy final : private protocol::Environment {
  public:
@@ -44,7 +29,7 @@ class Copy final : private protocol::Environment {
   Result<> start_witness(std::shared_ptr<witness::Store> store,
                          const std::optional<witness::Recovered>& recovered);
   Result<> start_handback(const witness::OpenedBridge& bridge);
-  Result<bool> guest_started() { return driver_->started(); }
+  Result<bool> guest_started() { return leader_->guest_started(); }
   void lead(const protocol::Lookup& created, protocol::Streams streams);
 
   // Runs until the copy is of no more use, and returns why, or until leave(), and returns nothing.
@@ -57,10 +42,14 @@ class Copy final : private protocol::Environment {
 
   // It is taken from an earlier borrower. This fails during a resync. One that begins later takes the window,
   // and so ends a succession. The hooks have no window if no guest runs.
-  Result<LentWindow> lend_window();
+  Result<LentWindow> lend_window() { return leader_ ? leader_->lend_window() : LentWindow{}; }
   // No renewal begins or ends while the result is held.
-  Result<std::shared_ptr<const void>> begin_comparison() { return comparisons_; }
-  Result<Bequest> offer_image(const protocol::Spec& next, ImagePatch patch);
+  Result<std::shared_ptr<const void>> begin_comparison() {
+    return leader_ ? leader_->begin_comparison() : nullptr;
+  }
+  Result<Bequest> offer_image(const protocol::Spec& next, ImagePatch patch) {
+    return leader_->offer_image(next, std::move(patch));
+  }
 
   void accept(const nlohmann::json& hello, net::Incoming incoming);
   Result<control::CopyReport> report();
@@ -70,51 +59,32 @@ class Copy final : private protocol::Environment {
   const net::Mailbox& mailbox() const { return loop_.mailbox(); }
   protocol::Node* node() { return node_.get(); }
   protocol::Primary* primary() { return node_ ? node_->primary() : nullptr; }
-  GuestDriver* driver() { return primary() != nullptr ? driver_.get() : nullptr; }
+  GuestDriver* driver() { return leader_ ? leader_->driver() : nullptr; }
   Storage& storage() { return *storage_; }
   uint64_t disk_bytes() const { return storage_->disk_bytes(); }
-  bool must_reopen() const { return must_reopen_; }  // why it left: its full disk has room again
+  // Why it left: its full disk has room again.
+  bool must_reopen() const { return witness_ != nullptr && witness_->must_reopen(); }
   bool is_bridge() const { return bridge_reader_ != nullptr; }
   std::shared_ptr<image::Image> image() const { return memory_ != nullptr ? memory_->image() : nullptr; }
   std::shared_ptr<witness::Store> store() const { return disk_ != nullptr ? disk_->store() : nullptr; }
 
  private:
   void make_node(std::optional<protocol::Record> known = {}, int64_t revision = 0);
+  Driver::Parts parts();
+  void use_disk(std::shared_ptr<witness::Store> store, bool to_fill);
   void use_memory(std::shared_ptr<image::Image> image);
   uint64_t spare_memory() const;
-  net::Polling polling_wish() const;
-  Time step(Time now);
-  void read_address(Time now);
-  Time step_guest(protocol::Primary& primary, Time now);
-  void end_term(protocol::Primary& primary, bool is_intact, Time now);
-  Time await_room(Time now);
-  bool is_disk_full(Time now);
+  Time step(Time now, Time earliest);
+  bool is_busy_replica() const { return follower_ && follower_->is_busy(); }
   void look_at_disks(Time now);
   void consider_closing(std::string reason);
-  void tend_doubt(const protocol::Replica& replica, Time now);
-  void on_appeal_heard(Appeal appeal, protocol::Index failed);
-  void tend_images(Time now);
   void tend_rest(Time now);
-  void tend_succession(Time now);
-  void take_loan();
-  image::Lineage lineage_for_resync();
-  void begin_resync();
-  void pause_resync(protocol::Primary& primary, bool is_intact);
-  void cancel_timer_once(protocol::Primary& primary);
   void on_message(protocol::PeerId from, protocol::Lane lane, const protocol::Message& message, size_t bytes);
   void accept_resync(ResyncTerms terms, net::Incoming incoming);
-  void ask_for_renewal();
-  Result<> may_renew(protocol::CopyId witness);
-  void accept_renewal(protocol::CopyId witness, net::Incoming incoming);
-  void place_restore(const protocol::HostWish& wish);
-  void on_restore_failed(const Error& error);
-  void accept_restore(const RestoreRequest& request, net::Incoming incoming);
-  void watch_waits(const protocol::Primary& primary, Time now);
-  void count_sent(Time now);
-  control::PrimaryReport report_primary(protocol::Primary& primary, Time now);
-  // Runs `work` on another thread, and gives its result to `then` on this one, if the copy is still there.
   template <typename Work, typename Then>
-  void in_background(Work work, Then then, Workers::Thread thread = Workers::Thread::kOwn);
+  void in_background(Work work, Then then, Workers::Thread thread = Workers::Thread::kOwn) {
+    services_.workers.start_for(mailbox(), std::move(work), std::move(then), thread);
+  }
 
   // protocol::RecordEnvironment
   void lookup() override;
@@ -133,7 +103,7 @@ class Copy final : private protocol::Environment {
     return storage_->store_truncation(index);
   }
   void apply(const protocol::Entry& entry) override { storage_->apply(entry); }
-  protocol::Credit credit() override;
+  protocol::Credit credit() override { return follower_->restrict(flow_.credit(member_.role)); }
   protocol::Readiness readiness() override;
   Result<protocol::Kept> spill(Blob bytes) override { return spill_.keep(std::move(bytes)); }
   bool retain(uint64_t bytes) override { return spill_.claim(bytes); }
@@ -143,9 +113,9 @@ class Copy final : private protocol::Environment {
   void read_bridge(protocol::Index after) override;
   void test_witness(const protocol::Member& witness, protocol::Index index) override;
   void ask_after_witness(const protocol::Member& witness) override;
-  void run_guest() override;
-  bool push_event(const Event& event) override { return driver_ && driver_->push(event); }
-  std::optional<std::vector<ConnectionId>> open_connections() override;
+  void run_guest() override { leader_->run_guest(); }
+  bool push_event(const Event& event) override { return leader_->push_event(event); }
+  std::optional<std::vector<ConnectionId>> open_connections() override { return leader_->open_connections(); }
   protocol::LateArrivals& late_arrivals() override { return services_.late_arrivals; }
   void send_pulse(const protocol::Member& to, const protocol::Pulse& pulse) override;
   bool may_repair(size_t replicas) override {
@@ -154,8 +124,10 @@ class Copy final : private protocol::Environment {
   const protocol::SharedDisks& shared_disks() override { return shared_disks_; }
   void place(const protocol::HostWish& wish) override;
   void seek_company() override;
-  void start_resync(const protocol::Member& target, const protocol::Checkpoint& start) override;
-  void cancel_resync() override;
+  void start_resync(const protocol::Member& target, const protocol::Checkpoint& start) override {
+    leader_->start_resync(target, start);
+  }
+  void cancel_resync() override { leader_->cancel_resync(); }
   void fetch(const protocol::Member& witness, protocol::Term term) override;
   void note(const std::string& event) override;
 
@@ -171,67 +143,25 @@ class Copy final : private protocol::Environment {
   MemoryStorage* memory_ = nullptr;  // storage_, as one or the other
   DiskStorage* disk_ = nullptr;
   std::shared_ptr<witness::BridgeReader> bridge_reader_;  // if it is a bridge that 0.4.0 stored
-  std::unique_ptr<GuestDriver> driver_;
-  std::optional<std::pair<protocol::Member, protocol::Checkpoint>> next_resync_;
-  std::unique_ptr<OutgoingResync> resync_;
-  std::shared_ptr<CopyWindow> lent_window_;  // only this thread ever holds it
-  const std::shared_ptr<const void> comparisons_ = std::make_shared<bool>();
-  std::optional<ImageOffer> offer_;
-  std::optional<ImageLoan> loan_;  // until the image is its own
-  std::string upgrade_stage_;
-  Time upgrade_blamed_until_{};
   Rejoin rejoin_;
   image::Lineage old_lineage_;  // of the image that it started with
   uint64_t placements_ = 0;     // only the last one is answered
   std::unique_ptr<protocol::Node> node_;
-  std::optional<AddressServer> address_;  // if it is in memory, and its workload has one
-  pacing::Traffic entries_{pacing::kLongestTickToPoll};
-  bool has_messages_ = false;  // since the last step
+  std::optional<PrimaryDriver> leader_;  // if it is in memory
+  std::unique_ptr<ReplicaDriver> follower_;
+  WitnessDriver* witness_ = nullptr;  // follower_, if it is one
   bool leaving_ = false;
   bool claimed_ = false;
-  bool must_reopen_ = false;
-  std::optional<Time> next_room_check_;
   protocol::SharedDisks shared_disks_;
   uint64_t listings_seen_ = 0;
   Time next_look_at_disks_{};
-  Time next_disk_check_{};
-  bool disk_is_full_ = false;
   std::string discarded_;
   std::set<protocol::CopyId> asked_after_;  // whose hosts have yet to answer
-  Time next_appeal_{};
-  Time next_rehearsal_{};
-  std::string restore_obstacle_;  // since a primary last led this witness
-  bool backlogged_ = false;       // the storage, at this step
-  Time next_trickle_{};
-  std::optional<Time> last_crash_;
-
-  // Since it last became the primary.
-  struct Tenure {
-    std::optional<control::Failover> failover;
-    std::map<protocol::Role, uint64_t> sent_bytes;
-    std::map<protocol::CopyId, uint64_t> counted_bytes;  // of each replica's links, and under 0 the resync's
-    RecentRate wire_rate;
-    Time next_count{};
-    WaitWatch waits{Clock::now()};
-    StateClock states{Clock::now()};
-    GuestLoad load;
-    bool timer_cancelled = false;
-  } tenure_;
   Stalls stalls_;
   pacing::TimerSlack slack_{protocol::kIdleHeartbeatInterval};
-  Time earliest_tick_{};
   std::vector<net::Task> awaiting_round_;
   std::shared_ptr<void> rest_;
   directory::Routine lookups_{services_.directory.etcd(), protocol::kLookupInterval};
 };
-
-template <typename Work, typename Then>
-void Copy::in_background(Work work, Then then, Workers::Thread thread) {
-  services_.workers.start(
-      [mailbox = mailbox(), work = std::move(work), then = std::move(then)] {
-        mailbox.post([then, result = work()]() mutable { then(std::move(result)); });
-      },
-      thread);
-}
 
 }  // namespace ccr::copy

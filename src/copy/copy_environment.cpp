@@ -1,6 +1,7 @@
 // How a Copy carries out its node's commands.
 #include <spdlog/spdlog.h>
 
+#include "control/client.h"
 #include "control/placement.h"
 #include "copy/copy.h"
 #include "notary/roster.h"
@@ -10,44 +11,24 @@
 namespace ccr::copy {
 namespace {
 
-// A backlogged copy still takes an entry this often, so that its primary can tell slow from stuck.
-constexpr Duration kTrickleInterval = 100ms;
 constexpr Duration kEventDelay = 500ms;
-constexpr uint64_t kInodesForTakeover = 8;
 
 }  // namespace
-
-// A witness can go on for long in the room that its log has. But a takeover needs a new file.
-bool Copy::is_disk_full(Time now) {
-  if (now >= next_disk_check_) {
-    next_disk_check_ = now + kAwaitRoomInterval / 2;
-    disk_is_full_ = !services_.disk_has(kMiB, kInodesForTakeover);
-  }
-  return disk_is_full_;
-}
 
 protocol::Readiness Copy::readiness() {
   using enum protocol::Readiness;
   const bool lacks_guest = !storage_->ready_to_run();
   if (lacks_guest && member_.role == protocol::Role::kStandby) return kNoGuest;
-  if (address_ && !address_->problem().empty()) return kNoAddress;
+  if (leader_ && leader_->lacks_address()) return kNoAddress;
   const Time now = Clock::now();
   if (disk_ != nullptr && disk_->stall(now)) return kStalling;
   if (services_.stops.keeps_stopping(now)) return kHasStalled;
-  if (disk_ != nullptr && is_disk_full(now)) return kDiskFull;
+  if (witness_ != nullptr && witness_->is_disk_full(now)) return kDiskFull;
   if (storage_->is_far_behind()) return kBehind;
   if (flow_.is_slow()) return kSlowLink;
   if (!lacks_guest && services_.etcd_contact.is_lost(now)) return kNoEtcd;
   if (lacks_guest) return kNoGuest;
   return disk_ == nullptr && now >= services_.cannot_log_from.load() ? kNoLog : kReady;
-}
-
-protocol::Credit Copy::credit() {
-  const protocol::Credit credit = flow_.credit(member_.role);
-  if (!backlogged_) return credit;
-  const Time now = Clock::now();
-  if (now >= next_trickle_ + protocol::kHeartbeatInterval * 2) next_trickle_ = now + kTrickleInterval;
-  return {credit.bytes_per_second, now >= next_trickle_ ? 1U : 0U};
 }
 
 void Copy::write_stopgap(protocol::Term term, protocol::Mark after, std::vector<protocol::Entry> entries) {
@@ -70,15 +51,6 @@ void Copy::read_bridge(protocol::Index after) {
                 });
 }
 
-// The guest itself resumes in step(), once the image has caught up.
-void Copy::run_guest() {
-  memory_->hurry();
-  tenure_ = {};
-  if (resync_) tenure_.counted_bytes[0] = resync_->sent_bytes();
-  if (node_->takeover_cause().empty()) return;
-  tenure_.failover = {to_seconds(services_.clock->now()), node_->takeover_cause()};
-}
-
 void Copy::send_pulse(const protocol::Member& to, const protocol::Pulse& pulse) {
   if (const Result<net::Address> address = net::Address::parse(to.address)) {
     services_.datagrams->send(*address, peers::encode({member_.id, to.id, pulse, member_.address}));
@@ -86,7 +58,7 @@ void Copy::send_pulse(const protocol::Member& to, const protocol::Pulse& pulse) 
 }
 
 void Copy::place(const protocol::HostWish& wish) {
-  if (wish.role == protocol::Role::kPrimary) return place_restore(wish);
+  if (wish.role == protocol::Role::kPrimary) return witness_->place_restore(wish);
   control::Need need{current_spec(spec_, node_->record()), wish.role, wish.avoid, wish.wanted};
   need.successor = wish.role == protocol::Role::kStandby &&
                    (services_.keeper.hands_primaries_on() || !wish.wanted.empty());
@@ -130,17 +102,6 @@ void Copy::seek_company() {
       [this](bool found) { node_->on_company(found, Clock::now()); });
 }
 
-void Copy::start_resync(const protocol::Member& target, const protocol::Checkpoint& start) {
-  next_resync_.emplace(target, start);
-  if (target.role == protocol::Role::kWitness && primary() != nullptr)
-    services_.keeper.on_witness_fill(node_->record(), primary()->log());
-}
-
-void Copy::cancel_resync() {
-  next_resync_.reset();
-  resync_.reset();
-}
-
 void Copy::fetch(const protocol::Member& witness, protocol::Term term) {
   note(fmt::format("restoring from witness {} for term {}", witness.host, term));
   in_background(
@@ -165,6 +126,26 @@ void Copy::note(const std::string& event) {
         if (!added) spdlog::debug("could not log an event in etcd: {}", added.error().message);
       },
       waits ? Workers::Thread::kOwn : Workers::Thread::kReused);  // swaps count on the idle threads
+}
+
+void Copy::test_witness(const protocol::Member& witness, protocol::Index index) {
+  services_.workers.start([&services = services_, witness, index] {
+    std::ignore = control::Client(services.security, witness.address, services.workers.stop_token())
+                      .digest(witness.id, index);
+  });
+}
+
+void Copy::ask_after_witness(const protocol::Member& witness) {
+  if (!asked_after_.insert(witness.id).second) return;
+  in_background(
+      [&services = services_, witness] {
+        return control::is_lost(witness, services.directory, services.security,
+                                services.workers.stop_token());
+      },
+      [this, id = witness.id](bool is_lost) {
+        asked_after_.erase(id);
+        if (is_lost) node_->on_witness_lost(id, Clock::now());
+      });
 }
 
 }  // namespace ccr::copy

@@ -27,6 +27,16 @@ class Workers {
 
   void start(net::Task work, Thread thread = Thread::kOwn);  // as soon as the system gives a thread
 
+  // Gives the result of `work` to `then` on the thread of `mailbox`, if its loop is still there.
+  template <typename Work, typename Then>
+  void start_for(const net::Mailbox& mailbox, Work work, Then then, Thread thread = Thread::kOwn) {
+    start(
+        [mailbox, work = std::move(work), then = std::move(then)] {
+          mailbox.post([then, result = work()]() mutable { then(std::move(result)); });
+        },
+        thread);
+  }
+
   // For work that must not pile up, or that another thread waits for. `work` takes a Result<>. If that is an
   // error, it got no thread of its own, and must not block.
   template <typename Work>

@@ -1,5 +1,5 @@
-// What a Copy tells `ccr status`.
-#include "copy/copy.h"
+// What a primary counts and watches for `ccr status`.
+#include "copy/primary_driver.h"
 
 namespace ccr::copy {
 namespace {
@@ -15,7 +15,7 @@ control::State state_of(protocol::Status::State state) {
 }  // namespace
 
 // Links come and go, so their bytes are added to the totals a few times a second.
-void Copy::count_sent(Time now) {
+void PrimaryDriver::count_sent(Time now) {
   std::map<protocol::CopyId, uint64_t> counted;
   const auto count = [&](protocol::CopyId key, protocol::Role role, uint64_t total) {
     tenure_.sent_bytes[role] += total - std::min(total, tenure_.counted_bytes[key]);
@@ -31,7 +31,7 @@ void Copy::count_sent(Time now) {
   tenure_.next_count = now + 100ms;
 }
 
-control::PrimaryReport Copy::report_primary(protocol::Primary& primary, Time now) {
+control::PrimaryReport PrimaryDriver::report(protocol::Primary& primary, Time now) {
   count_sent(now);
   const auto host_of = [&](protocol::Role role) {
     const protocol::Member* replica = node_->record().replica(role);
@@ -50,7 +50,6 @@ control::PrimaryReport Copy::report_primary(protocol::Primary& primary, Time now
       .holding_us = whole_us(tenure_.states.holding()),
       .wire_bytes_per_second = tenure_.wire_rate.per_second(),
       .gateways = primary.gateways().count_heard(protocol::kGatewayAbsentAfter, now),
-      .loop_stalls = stalls_.count(),
       .last_failover = tenure_.failover,
       .waits = tenure_.waits.report(now),
       .guest_busy_share = tenure_.load.busy_share(),
@@ -80,58 +79,35 @@ control::PrimaryReport Copy::report_primary(protocol::Primary& primary, Time now
   return report;
 }
 
-void Copy::when_current(net::Task task) {
-  if (primary() == nullptr || !primary()->presumed_status(Clock::now())) return task();
-  primary()->lull().hurry_round();
-  awaiting_round_.push_back(std::move(task));
+bool PrimaryDriver::has_crashed_lately(Time now) const {
+  return last_crash_ && now - *last_crash_ < kCrashIsNewsFor;
 }
 
-std::weak_ptr<void> Copy::rest() {
-  if (!rest_ && node_ && node_->rests()) rest_ = std::make_shared<bool>();
-  return rest_;
-}
-
-void Copy::tend_rest(Time now) {
-  if (!node_->rests()) rest_.reset();
-  node_->put_off_polls(node_->rests() && lookups_.is_put_off(now));
-  if (awaiting_round_.empty() || (primary() != nullptr && primary()->presumed_status(now))) return;
-  for (const net::Task& task : std::exchange(awaiting_round_, {})) task();
-}
-
-Result<control::CopyReport> Copy::report() {
-  if (!node_) return fail("the guest is starting");
-  control::CopyReport report{
-      .member = node_->self(), .record = node_->record(), .problem = node_->problem(), .spec = spec_};
-  report.awaited = node_->awaited();
-  report.crashed_lately = last_crash_ && Clock::now() - *last_crash_ < kCrashIsNewsFor;
-  const auto describe = [&](const protocol::Log& log, const protocol::Streams& streams) {
-    report.index = log.last().index;
-    report.epoch = log.last().epoch;
-    report.progress = streams.progress();
-    const protocol::Position& whole = log.position(log.last_epoch_end(report.index));
-    if (whole.ends_epoch != 0) report.whole = whole.mark();
+void PrimaryDriver::watch_waits(const protocol::Primary& primary, Time now) {
+  const auto consumed = [&streams = primary.streams()](protocol::GatewayId id) -> uint64_t {
+    const auto stream = streams.live().find(id);
+    if (stream != streams.live().end()) return stream->second.consumed;
+    return streams.is_retired(id) ? UINT64_MAX : 0;
   };
-  if (protocol::Primary* leading = primary()) {
-    describe(leading->log(), leading->streams());
-    report.term = leading->term();
-    report.complete = true;
-    report.primary = report_primary(*leading, Clock::now());
-  } else if (const protocol::Replica* replica = node_->replica()) {
-    if (replica->holding()) describe(replica->holding()->log, replica->holding()->streams);
-    report.term = replica->term();
-    if (replica->is_complete() && disk_ != nullptr && report.index < disk_->store()->exact_from())
-      report.complete_at = disk_->store()->exact_from();
-    report.complete = replica->is_complete() && !report.complete_at;
-    if (report.problem.empty()) report.problem = restore_obstacle_;
-    if (const std::string delay = disk_ != nullptr ? disk_->describe_delay(Clock::now()) : ""; !delay.empty())
-      report.problem += (report.problem.empty() ? "" : "; ") + delay;
-  } else if (const protocol::Handback* handback = node_->handback()) {
-    report.term = handback->summary().term();
-    report.index = handback->summary().history.last;
-    report.whole = {report.term, report.index};
-    report.follows = handback->summary().history.runs.front().first;
+  if (tenure_.failover && primary.released() == 0) services_.repair_turns.on_takeover(member_.id, now);
+  tenure_.waits.on_progress(primary.log().last().index, primary.released(), consumed, now);
+  if (tenure_.states.is_due(now)) tenure_.states.on_state(primary.status(now).state, now);
+  if (node_->rests()) tenure_.waits.on_rest(now);
+  if (!tenure_.waits.is_due(now)) return;
+
+  if (driver_) tenure_.load.sample(driver_->counters(), now);
+  WaitWatch::Circumstances circumstances{
+      .guest_busy_share = tenure_.load.busy_share(),
+      .running_callback = tenure_.load.running_callback(),
+      .restraint = driver_ ? driver_->throttled(now) : "",
+      .paused_for_gateway = primary.gateways().output_backlogged(now) || primary.gateways().holds_input()};
+  if (const protocol::Status status = primary.status(now);
+      status.state == protocol::Status::State::kHolding) {
+    circumstances.restraint = status.reason;
+    circumstances.paused_for_gateway = false;  // its output is unconfirmed because it is held
   }
-  return report;
+  if (now < upgrade_blamed_until_) circumstances.upgrade = upgrade_stage_;
+  for (const std::string& event : tenure_.waits.look(circumstances, now)) note(event);
 }
 
 }  // namespace ccr::copy

@@ -1,9 +1,8 @@
-// How a Copy that is a witness gets its workload restored.
+// How a witness gets its workload restored.
 #include <spdlog/spdlog.h>
 
-#include "control/client.h"
 #include "control/placement.h"
-#include "copy/copy.h"
+#include "copy/witness_driver.h"
 #include "protocol/record/current_spec.h"
 
 namespace ccr::copy {
@@ -41,27 +40,7 @@ Result<protocol::Member> find_host(Services& services, control::Need need,
 
 }  // namespace
 
-void Copy::test_witness(const protocol::Member& witness, protocol::Index index) {
-  services_.workers.start([&services = services_, witness, index] {
-    std::ignore = control::Client(services.security, witness.address, services.workers.stop_token())
-                      .digest(witness.id, index);
-  });
-}
-
-void Copy::ask_after_witness(const protocol::Member& witness) {
-  if (!asked_after_.insert(witness.id).second) return;
-  in_background(
-      [&services = services_, witness] {
-        return control::is_lost(witness, services.directory, services.security,
-                                services.workers.stop_token());
-      },
-      [this, id = witness.id](bool is_lost) {
-        asked_after_.erase(id);
-        if (is_lost) node_->on_witness_lost(id, Clock::now());
-      });
-}
-
-void Copy::place_restore(const protocol::HostWish& wish) {
+void WitnessDriver::place_restore(const protocol::HostWish& wish) {
   const Time began = Clock::now();
   // The other tries read no disk, or pass over the host of a failed restore, so their failure says less.
   const bool is_thorough = wish.avoid.empty() && began >= next_rehearsal_;
@@ -72,7 +51,7 @@ void Copy::place_restore(const protocol::HostWish& wish) {
       seat != record.notaries.end())
     need.last_host = *seat;
   in_background(
-      [&services = services_, need, source = std::weak_ptr(is_thorough ? disk_->store() : nullptr),
+      [&services = services_, need, source = std::weak_ptr(is_thorough ? disk_.store() : nullptr),
        index = log.last_epoch_end(log.last().index)] { return find_host(services, need, source, index); },
       [this, is_thorough, began](const Result<protocol::Member>& member) {
         const Time now = Clock::now();
@@ -86,26 +65,26 @@ void Copy::place_restore(const protocol::HostWish& wish) {
 
 // A failed restore may have met a page that differs. Only this witness's own replay can prove that against
 // it, so the next restore gets one.
-void Copy::accept_restore(const RestoreRequest& request, net::Incoming incoming) {
+void WitnessDriver::accept_restore(const RestoreRequest& request, net::Incoming incoming) {
   const protocol::Term term = request.term;
   std::optional<protocol::Index> index;
-  if (const protocol::Replica* replica = node_->replica(); disk_ != nullptr && replica->is_complete())
+  if (const protocol::Replica* replica = node_->replica(); replica->is_complete())
     index = term == kWhileFollowing ? replica->holding()->applied : replica->restore_point(term);
   if (!index) return incoming.refuse("this copy is not a witness in that term");
   services_.workers.start([this, &services = services_, link = net::BlockingLink::accept(std::move(incoming)),
-                           store = disk_->store(), index = *index, hold = disk_->store()->hold(*index),
-                           rebuild = disk_->has_failed_restore() ? 0 : request.rebuild,
-                           percent = disk_->begin_restore(), mailbox = mailbox()]() mutable {
+                           store = disk_.store(), index = *index, hold = disk_.store()->hold(*index),
+                           rebuild = disk_.has_failed_restore() ? 0 : request.rebuild,
+                           percent = disk_.begin_restore(), mailbox = loop_.mailbox()]() mutable {
     const Result<> sent =
         send_restore(services.workers.stop_token(), std::move(link), *store, index, rebuild, *percent);
     mailbox.post([this, sent] {
-      disk_->end_restore(sent.has_value());
+      disk_.end_restore(sent.has_value());
       if (!sent) on_restore_failed(sent.error());
     });
   });
 }
 
-void Copy::on_restore_failed(const Error& error) {
+void WitnessDriver::on_restore_failed(const Error& error) {
   const std::string obstacle = "it could not be restored: " + error.message;
   if (std::exchange(restore_obstacle_, obstacle) != obstacle) spdlog::warn("{}: {}", spec_.name, obstacle);
 }
