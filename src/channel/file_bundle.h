@@ -8,8 +8,13 @@
 
 namespace ccr::channel {
 
-// No file has this name. It gives a program with a `main` the list of --connect before any kRoute does.
+// No file has these names. They are for a program with a `main`, and docs/formats/program.md describes them.
 inline constexpr std::string_view kDestinationsEntry = "/connect";
+inline constexpr std::string_view kEnvironmentEntry = "/environment", kZonesEntry = "/zones";
+
+constexpr bool is_setting(std::string_view name) {
+  return name == kDestinationsEntry || name == kEnvironmentEntry || name == kZonesEntry;
+}
 
 inline void add_to_bundle(Bytes& bundle, std::string_view name, ByteView contents) {
   Writer writer(bundle);

@@ -48,6 +48,7 @@ struct ProgramInfo {
   bool may_fork = false;            // it links libc's function
   bool tells_ports_apart = false;   // its runtime is of 0.5.0 or later
   bool has_extended_calls = false;  // ccr_connect, ccr_port or ccr_send_many
+  uint32_t layer_version = 0;       // of a program with a `main`; 0 if ccr 0.5 linked it
 };
 
 // `data_size` is 0 unless the program has a RELRO segment, and globals on pages of their own after it.

@@ -111,6 +111,8 @@ Result<Inspection> inspect(ByteView elf) {
   program.can_save_roots = roots.fixed<uint32_t>() != 0;
   program.can_load_roots = roots.fixed<uint32_t>() != 0;
   program.has_main = note->layer != 0;
+  program.layer_version =
+      Reader(find_note(elf, segments, "ccr-layer").value_or(ByteView())).fixed<uint32_t>();
   program.may_fork = note->fork != 0;
   if (program.data_size == 0) return fail("the program has no RELRO segment: {}", kLinkAdvice);
   if (program.data_size > kMaxHeapSize || program.thread_local_size > kGiB) {

@@ -50,6 +50,7 @@ struct alignas(8) Refusal {
     kLastChildFailed,
     kAwaitsPeer,
     kFileReplaced,  // by --file; its number in the bundle
+    kNoRoomForZones,
   };
 
   Reason reason;

@@ -3,7 +3,6 @@
 #include "base/hash.h"
 #include "base/json.h"
 #include "base/units.h"
-#include "channel/file_bundle.h"
 #include "channel/image_layout.h"
 #include "channel/program.h"
 #include "cli/network_flags.h"
@@ -25,36 +24,6 @@ Result<uint64_t> parse_epoch(const std::string& text) {
   if (text == "adaptive") return 0;
   if (!text.starts_with(kFixed)) return fail("'{}' is neither adaptive nor, for example, fixed:25ms", text);
   return parse_nanoseconds(text.substr(kFixed.size()), 100us, 10s);
-}
-
-// A folder's files are sorted, so that the same ones always give the same hash.
-Result<> add_files(Bytes& bundle, const Path& path, const std::string& name) {
-  if (std::error_code ignored; std::filesystem::is_directory(path, ignored)) {
-    channel::add_to_bundle(bundle, name + '/', {});
-    std::vector<Path> entries = CCR_TRY(list_directory(path));
-    std::ranges::sort(entries);
-    for (const Path& entry : entries) CCR_TRY(add_files(bundle, entry, name / entry.filename()));
-  } else {
-    channel::add_to_bundle(bundle, name, CCR_TRY(read_file(path, control::kMaxProgramSize)));
-  }
-  if (bundle.size() <= control::kMaxProgramSize) return {};
-  return fail("the files of --file are larger than {} together", format_size(control::kMaxProgramSize));
-}
-
-Result<Blob> bundle_files(const std::vector<std::string>& paths, const Spec& spec) {
-  Bytes bundle;
-  if (spec.streams == protocol::StreamKind::kPaced && !spec.destinations.empty()) {
-    channel::add_to_bundle(bundle, channel::kDestinationsEntry,
-                           as_bytes(fmt::format("{}", fmt::join(spec.destinations, " "))));
-  }
-  for (const std::string& path : paths) {
-    const std::string name = Path(path.substr(0, path.find_last_not_of('/') + 1)).filename();
-    if (name.empty() || name == "." || name == "..") return fail("--file {} does not end with a name", path);
-    if (channel::find_in_bundle(bundle, name) || channel::find_in_bundle(bundle, name + '/'))
-      return fail("--file names two files called {}", name);
-    CCR_TRY(add_files(bundle, path, name));
-  }
-  return Blob(std::move(bundle));
 }
 
 }  // namespace
@@ -91,14 +60,7 @@ Result<> check_named_hosts(const Spec& spec) {
 
 std::string Blueprint::files_hash() const { return files.empty() ? "" : sha256_hex(files.view()); }
 
-std::string Blueprint::users_files_hash() const {
-  Bytes digests;
-  channel::visit_bundle(files.view(), [&](std::string_view name, ByteView contents) {
-    if (name != channel::kDestinationsEntry)
-      channel::add_to_bundle(digests, name, as_bytes(sha256_hex(contents)));
-  });
-  return digests.empty() ? "" : sha256_hex(digests);
-}
+std::string Blueprint::users_files_hash() const { return hash_users_inputs(files.view()); }
 
 bool Blueprint::can_save() const {
   const Result<channel::ProgramInfo> info = channel::inspect_program(program.view());
@@ -113,12 +75,6 @@ void warn_if_it_cannot_save(const Blueprint& blueprint) {
   note(fmt::format("warning: {} {}, so `ccr upgrade` will not be able to replace it",
                    blueprint.spec.argv.at(0),
                    info->has_errands ? "has no ccr_on_save" : "was linked with ccr 0.3 or older"));
-}
-
-void declare_file_flag(CLI::App& app, std::vector<std::string>& paths) {
-  app.add_option("--file", paths, "A file or folder that the guest finds by its base name; repeatable")
-      ->type_name("FILE")
-      ->allow_extra_args(false);
 }
 
 void declare_workload_flags(CLI::App& app, Spec& spec) {
@@ -142,7 +98,7 @@ void declare_workload_flags(CLI::App& app, Spec& spec) {
 }
 
 Result<Blueprint> BlueprintMaker::make(Spec spec, std::vector<std::string> command,
-                                       const std::vector<std::string>& files) {
+                                       const StartInputs& inputs) {
   const Path path = CCR_TRY(find_program(command.at(0)));
   spec.argv = std::move(command);
   spec.argv[0] = path.filename();
@@ -158,13 +114,13 @@ Result<Blueprint> BlueprintMaker::make(Spec spec, std::vector<std::string> comma
   const auto& [program, hash, usable_features] = programs_.at(path);
   const Result<channel::ProgramInfo> info = channel::inspect_new_program(program.view());
   if (!info) return fail("{} cannot be a guest: {}", path.string(), info.error().message);
-  if (!files.empty() && !info->has_errands)
+  if (!inputs.files.empty() && !info->has_errands)
     return fail("{} was linked with ccr 0.3 or older, and cannot read a --file", path.string());
   spec.program_hash = hash;
   spec.cpu_features = channel::runtime_features(*info);  // its first primary adds the others
   spec.image_bytes = channel::image_size(*info, spec.heap_bytes);
   CCR_TRY(control::fit_streams(spec, *info));
-  Blob bundle = CCR_TRY(bundle_files(files, spec));
+  Blob bundle(CCR_TRY(make_start_bundle(inputs, spec, *info)));
   return Blueprint{.spec = std::move(spec),
                    .program = program,
                    .files = std::move(bundle),

@@ -5,6 +5,7 @@
 
 #include "base/file.h"
 #include "cli/cluster.h"
+#include "cli/start_bundle.h"
 
 namespace CLI {
 class App;
@@ -24,7 +25,7 @@ struct Blueprint {
   uint64_t waived_features = 0;
 
   std::string files_hash() const;        // or empty
-  std::string users_files_hash() const;  // the same, of those of `--file` alone
+  std::string users_files_hash() const;  // the same, of `--file` and `--env` alone
   bool can_save() const;                 // so an upgrade needs no `--restart`
   void waive(uint64_t cpu_features) {
     spec.cpu_features &= ~cpu_features;
@@ -35,7 +36,6 @@ struct Blueprint {
 
 // The flags of `ccr create` that describe the workload, its name and program aside.
 void declare_workload_flags(CLI::App& app, protocol::Spec& spec);
-void declare_file_flag(CLI::App& app, std::vector<std::string>& paths);
 
 Result<uint64_t> parse_nanoseconds(const std::string& text, Duration lowest, Duration highest);
 Result<> check_settings(const protocol::Spec& spec);
@@ -48,7 +48,7 @@ class BlueprintMaker {
  public:
   // `command` is the program and its arguments.
   Result<Blueprint> make(protocol::Spec spec, std::vector<std::string> command,
-                         const std::vector<std::string>& files = {});
+                         const StartInputs& inputs = {});
 
  private:
   struct Program {

@@ -27,6 +27,14 @@ Result<std::string> text_of(const CLI::Option& option, const toml::node& value) 
 }
 
 Result<std::vector<std::string>> texts_of(const CLI::Option& option, const toml::node& value) {
+  if (value.is_table() && option.get_type_name() == kPairType) {
+    std::vector<std::string> pairs;
+    for (const auto& [key, item] : *value.as_table()) {
+      if (key.str().find('=') != std::string::npos) return fail("a name has '=' in it");
+      pairs.push_back(fmt::format("{}={}", key.str(), CCR_TRY(text_of(option, item))));
+    }
+    return pairs;
+  }
   if (!value.is_array()) return std::vector{CCR_TRY(text_of(option, value))};
   if (option.get_items_expected_max() <= 1) return fail("{} takes one value", option.get_single_name());
   std::vector<std::string> texts;

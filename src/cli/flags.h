@@ -10,6 +10,9 @@
 
 namespace ccr::cli {
 
+// The type of a flag that TOML may also give as a table.
+inline constexpr std::string_view kPairType = "KEY=VALUE";
+
 // Marks a flag that must come from the command line or a file; see first_missing().
 CLI::Option* required(CLI::Option* option);
 const CLI::Option* first_missing(const CLI::App& app);  // or null

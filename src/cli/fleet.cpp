@@ -25,9 +25,9 @@ Result<Blueprint> read_workload(const std::string& name, const toml::table& tabl
   protocol::Spec spec{.name = name};
   std::vector<std::string> command(1);
   CLI::App keys;
-  std::vector<std::string> files;
+  StartInputs inputs{.is_whole_environment = true};
   declare_workload_flags(keys, spec);
-  declare_file_flag(keys, files);
+  declare_start_flags(keys, inputs);
   uint64_t waived_features = 0;
   declare_without_cpu(keys, waived_features);
   required(keys.add_option("--program", command[0])->type_name("PROGRAM"));
@@ -44,7 +44,7 @@ Result<Blueprint> read_workload(const std::string& name, const toml::table& tabl
     if (const CLI::Option* missing = first_missing(keys))
       return fail("'{}' is missing", missing->get_single_name());
     CCR_TRY(check_named_hosts(spec));
-    return maker.make(spec, command, files);
+    return maker.make(spec, command, inputs);
   }();
   if (!blueprint) return fail("{}: {}: {}", position_of(table), name, blueprint.error().message);
   CCR_TRY(check_waiver(blueprint->spec, waived_features));

@@ -114,6 +114,8 @@ class SetCommand : public ClusterCommand {
       flag->group(is_fixed ? "" : "Options");  // none is required, and "" hides it
       flag->each([this, flag](const std::string&) { change_.settings.insert(flag->get_single_name()); });
     }
+    for (const char* flag : {"--env", "--file"})
+      app->add_option(flag, start_inputs_)->allow_extra_args(false)->group("");
     required(add_name(*app, "WORKLOAD", change_.values.name, "Its name"));
     app->add_option("--unset", unset_,
                     "Any of primary,standby,witness, which then stay where they are, and connect")
@@ -132,6 +134,8 @@ class SetCommand : public ClusterCommand {
       return fail("a workload keeps its ports: for others, back it up and `ccr create --from` that");
     if (change_.settings.contains("address"))
       return fail("a workload keeps its address: for another, back it up and `ccr create --from` that");
+    if (!start_inputs_.empty())
+      return fail("a program gets --env and --file only as it starts: give them to `ccr upgrade`");
     if (change_.settings.empty() && unset_.empty()) return fail("say what to change; see ccr set --help");
     for (const std::string& name : unset_) {
       if (change_.settings.contains(name)) return fail("--{} is both given and unset", name);
@@ -154,6 +158,7 @@ class SetCommand : public ClusterCommand {
 
   Change change_;
   std::vector<std::string> unset_;
+  std::vector<std::string> start_inputs_;  // only to be refused
   bool dry_run_ = false;
 };
 

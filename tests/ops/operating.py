@@ -7,6 +7,7 @@ import socket
 import subprocess
 import urllib.error
 import urllib.request
+import uuid
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
@@ -14,7 +15,8 @@ import pytest
 from harness.control import Workload
 from harness.counting import Counting
 from harness.local_cluster import GATEWAYS
-from harness.processes import run, signal_group
+from harness.processes import Process, run, signal_group
+from harness.scope import wait_for
 
 ROOT = Path(__file__).resolve().parents[2]
 NICE = ("nice", "-n", "19")  # for long builds, since the clusters of other tests run meanwhile
@@ -35,8 +37,10 @@ class Client:
         self._stream.write(line.encode() + b"\r\n")
         self._stream.flush()
 
-    def hear(self):
-        return self._stream.readline().decode().strip()
+    def hear(self, may_end=True):
+        line = self._stream.readline()
+        assert line or may_end, "the connection was closed"
+        return line.decode().strip()
 
     def await_reset(self, *lines):
         """Says those first."""
@@ -44,6 +48,13 @@ class Client:
             for line in lines:
                 self.tell(line)
             self.hear()
+
+
+def notes(client, line=None):
+    """Of a case of tests/posix/program."""
+    if line is not None:
+        client.tell(line)
+    return list(iter(lambda: client.hear(may_end=False), "done"))
 
 
 def create(cluster, name, program, inner=None, **options):
@@ -82,6 +93,37 @@ def checked_load(scope, ports):
 
 def signal_host(cluster, name, number=signal.SIGKILL):
     signal_group(cluster.process(name)["pid"], number)
+
+
+def kill_hosts(scope, cluster, folder, *names):
+    """At one moment, and starts them again. Returns once each workload is protected in a later term."""
+    before = cluster.control.wait_until_protected(120)
+    again = vars(cluster).setdefault("started_again", {})
+    for number in signal.SIGSTOP, signal.SIGKILL:
+        for name in names:
+            signal_group(again[name].pid if name in again else cluster.process(name)["pid"], number)
+
+    def have_ended():
+        groups = {again[name].pid if name in again else cluster.process(name)["pid"] for name in names}
+        return not any(Path(f"/proc/{group}/fd/2").exists() for group in groups)
+
+    wait_for("their end", have_ended)
+    for name in names:
+        again[name] = Process(scope, f"{name}-{uuid.uuid4().hex}", cluster.process(name)["argv"], folder)
+
+    def have_moved():
+        now = cluster.control.wait_until_protected(120)
+        return all(now[name]["term"] > old["term"] for name, old in before.items() if old["primary"] in names)
+
+    wait_for("a later term", have_moved, 120)
+
+
+def fail_over(scope, cluster, folder, workload="app"):
+    kill_hosts(scope, cluster, folder, cluster.control.wait_until_protected(120)[workload]["primary"])
+
+
+def cut_power(scope, cluster, folder):
+    kill_hosts(scope, cluster, folder, "host1", "host2", "host3", "host4")
 
 
 @contextmanager

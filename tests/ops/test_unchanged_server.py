@@ -9,13 +9,7 @@ import pytest
 from harness.local_cluster import GATEWAYS
 from harness.processes import run
 from harness.scope import Failure, wait_for
-from operating import Client, create_server, signal_host
-
-
-def notes(client, line=None):
-    if line is not None:
-        client.tell(line)
-    return list(iter(lambda: client.hear() or pytest.fail("the connection was closed"), "done"))
+from operating import Client, create_server, notes, signal_host
 
 
 def send_until_held_back(connection):

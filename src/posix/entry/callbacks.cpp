@@ -1,6 +1,7 @@
 // To the runtime, a program with a `main` is a guest with these callbacks. Each makes some threads ready, and
 // runs them.
 #include "posix/base/calls.h"
+#include "posix/entry/environment.h"
 #include "posix/entry/queries.h"
 #include "posix/files/carried_files.h"
 #include "posix/files/first_files.h"
@@ -65,6 +66,7 @@ bool is_still_loading(Duration listened) {
 // It has started once it waits for something.
 void start_program() {
   import_lent_files();
+  import_environment();
   Moment listens_since = kNever;
   do {
     ring_due_alarms();

@@ -14,6 +14,17 @@
 namespace ccr::posix {
 namespace {
 
+// ProgramInfo::layer_version.
+asm(R"(
+  .pushsection .note.ccr, "a", @note
+  .p2align 2
+  .long 10, 4, 1
+  .asciz "ccr-layer"
+  .p2align 2
+  .long 1
+  .popsection
+)");
+
 alignas(kPageSize) uint8_t first_stack[kPageSize + kStackSize];
 
 uintptr_t first_stack_bottom() { return reinterpret_cast<uintptr_t>(first_stack) + kPageSize; }

@@ -1,5 +1,6 @@
 #include "posix/files/carried_files.h"
 
+#include "posix/entry/environment.h"
 #include "posix/files/first_files.h"
 #include "posix/files/tree.h"
 #include "posix/memory/mappings.h"
@@ -8,7 +9,7 @@
 namespace ccr::posix {
 namespace {
 
-constexpr uint64_t kVersion = 1;
+constexpr uint64_t kVersion = 2;  // only where the first cannot say it all, since 0.5.0 reads no other
 constexpr uint64_t kEndOfPages = UINT64_MAX;
 constexpr uint64_t kIdAfterAnyOf050 = 6'000'000;
 
@@ -42,7 +43,7 @@ void require_room(bool has_it) {
 // The new program has devices and a /proc/self/maps of its own, and binds its sockets again.
 void save_folder(const Node& folder, const Node* maps) {
   for (const auto& [name, node] : folder.entries) {
-    if (S_ISCHR(node->mode) || S_ISSOCK(node->mode) || node.get() == maps) continue;
+    if (S_ISCHR(node->mode) || S_ISSOCK(node->mode) || node.get() == maps || node->is_zone) continue;
     put_text(name);
     for (const uint64_t number : {node->mapped_size / kPageSize << 32 | node->mode, node->number})
       put_number(number);
@@ -103,7 +104,8 @@ class Loader {
 }  // namespace
 
 void save_files() {
-  put_number(kVersion);
+  const bool is_plain = given_variables().empty();
+  put_number(is_plain ? 1 : kVersion);
   save_folder(root(), find_name(AT_FDCWD, "/proc/self/maps").node.get());
   put_number(next_id());
   put_number(served_port());
@@ -112,11 +114,14 @@ void save_files() {
     put_number(modified.count());
   }
   put_text("");
+  if (is_plain) return;
+  for (const auto& [name, variable] : given_variables()) put_text(variable);
+  put_text("");
 }
 
 void load_files() {
-  if (take_number() > kVersion)
-    guest::die({"was linked with an older ccr than the program that it replaces"});
+  const uint64_t version = take_number();
+  if (version > kVersion) guest::die({"was linked with an older ccr than the program that it replaces"});
   Loader().load_folder(root());
   uint64_t id = kIdAfterAnyOf050;
   const bool has_more = ccr_load(&id, sizeof id) != 0;  // a program of 0.5.0 gives only its files
@@ -125,6 +130,9 @@ void load_files() {
   served_port() = take_number();
   for (String path = take_text(); !path.empty(); path = take_text())
     lent_paths()[path] = Moment(take_number());
+  if (version == 1) return;
+  for (String variable = take_text(); !variable.empty(); variable = take_text())
+    given_variables()[variable.substr(0, variable.find('='))] = variable;
 }
 
 }  // namespace ccr::posix

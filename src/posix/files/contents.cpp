@@ -17,14 +17,14 @@ size_t Contents::room() {
   return std::min(capacity() - std::min(capacity(), stored_pages * kPageSize), runtime::free_bytes());
 }
 
-uint8_t* Contents::provide(size_t index) {
+uint8_t* Contents::provide(size_t index, Quota quota) {
   const auto next = pages_.lower_bound(index);
   if (next != pages_.end() && next->first == index) {
     if (!next->second.was_provided) next->second.was_provided = true;
     return next->second.bytes;
   }
-  auto* const bytes =
-      static_cast<uint8_t*>(room() != 0 && has_room() ? runtime::allocate_pages(kPageSize) : nullptr);
+  const bool may_fit = (room() != 0 || quota == Quota::kWaived) && has_room();
+  auto* const bytes = static_cast<uint8_t*>(may_fit ? runtime::allocate_pages(kPageSize) : nullptr);
   if (bytes == nullptr) return nullptr;
   ++stored_pages;
   pages_.emplace_hint(next, index, Page{bytes, false, true});
@@ -44,11 +44,11 @@ size_t Contents::read(size_t offset, Buffer to) const {
   return count;
 }
 
-size_t Contents::write(size_t offset, ByteView bytes) {
+size_t Contents::write(size_t offset, ByteView bytes, Quota quota) {
   size_t done = 0;
   for (size_t part = 0; done < bytes.size(); done += part, offset += part) {
     part = std::min(bytes.size() - done, kPageSize - offset % kPageSize);
-    uint8_t* const page = provide(offset / kPageSize);
+    uint8_t* const page = provide(offset / kPageSize, quota);
     if (page == nullptr) break;
     std::memmove(page + offset % kPageSize, bytes.data() + done, part);
     size_ = std::max(size_, offset + part);

@@ -9,6 +9,8 @@ namespace ccr::posix {
 
 class Contents {
  public:
+  enum class Quota : bool { kApplies, kWaived };
+
   static size_t capacity() { return runtime::heap_bytes() / 2; }  // of all files together
   static size_t room();
 
@@ -21,7 +23,8 @@ class Contents {
   size_t stored_bytes() const { return pages_.size() * kPageSize; }
 
   size_t read(size_t offset, Buffer to) const;
-  size_t write(size_t offset, ByteView bytes);  // returns how many there was room for
+  size_t write(size_t offset, ByteView bytes,
+               Quota quota = Quota::kApplies);  // returns how many there was room for
   bool reserve(size_t offset, size_t size);
   void resize(size_t size);
   // `visit` gets the offset and the bytes of each page that is no hole.
@@ -50,7 +53,7 @@ class Contents {
     }
   };
 
-  uint8_t* provide(size_t index);
+  uint8_t* provide(size_t index, Quota quota = Quota::kApplies);
 
   size_t size_ = 0;
   Map<size_t, Page> pages_;  // by index

@@ -8,6 +8,7 @@
 #include "posix/descriptors/table.h"
 #include "posix/files/devices.h"
 #include "posix/files/tree.h"
+#include "posix/files/zones.h"
 #include "posix/memory/stacks.h"
 #include "posix/sockets/destinations.h"
 
@@ -80,8 +81,11 @@ bool is_as_given(const String& path, const Node& node) {
   return std::ranges::any_of(kSystemFiles, [&](const auto& file) { return file.first == path; });
 }
 
-// A folder's name ends with a slash. The folders on the way to it have had their turn.
+// A folder's name ends with a slash.
 bool would_replace_own_file(std::string_view name, ByteView bytes) {
+  if (const size_t slash = name.rfind('/', name.size() - 2);
+      slash != std::string_view::npos && would_replace_own_file(name.substr(0, slash + 1), {}))
+    return true;
   const bool is_folder = name.ends_with('/');
   const String path(name.substr(0, name.size() - (is_folder ? 1 : 0)));
   const Place old = find_name(AT_FDCWD, path.c_str());
@@ -91,10 +95,17 @@ bool would_replace_own_file(std::string_view name, ByteView bytes) {
   return !stays && !is_as_given(path, *old.node);
 }
 
+bool is_in_lent_folder(std::string_view path) {
+  for (size_t slash = path.find('/'); slash != std::string_view::npos; slash = path.find('/', slash + 1)) {
+    if (lent->contains(path.substr(0, slash + 1))) return true;
+  }
+  return false;
+}
+
 // From each folder that is given again. What the program has made or changed there is its own, and stays.
 void remove_withdrawn_files(const Map<String, Moment>& earlier) {
   for (const auto& [path, modified] : std::views::reverse(earlier)) {
-    if (lent->contains(path) || !lent->contains(path.substr(0, path.find('/') + 1))) continue;
+    if (lent->contains(path) || !is_in_lent_folder(path)) continue;
     const Place place = find_name(AT_FDCWD, path.c_str());
     if (place.error == 0 &&
         (place.node->is_folder() ? place.node->entries.empty() : place.node->modified == modified))
@@ -141,7 +152,7 @@ void report_replaced_file() {
   uint32_t number = 0;
   bool is_found = false;
   channel::visit_bundle(runtime::lent_files(), [&](std::string_view name, ByteView bytes) {
-    is_found = is_found || (name != channel::kDestinationsEntry && would_replace_own_file(name, bytes));
+    is_found = is_found || (!channel::is_setting(name) && would_replace_own_file(name, bytes));
     number += is_found ? 0 : 1;
   });
   if (is_found) report(Reason::kFileReplaced, number);
@@ -150,10 +161,11 @@ void report_replaced_file() {
 void import_lent_files() {
   Map<String, Moment> earlier = std::exchange(*lent, {});
   channel::visit_bundle(runtime::lent_files(), [](std::string_view path, ByteView bytes) {
-    if (path != channel::kDestinationsEntry) import_file(path, bytes);
+    if (!channel::is_setting(path)) import_file(path, bytes);
   });
   remove_withdrawn_files(earlier);
   lent->merge(earlier);
+  import_zones();
   set_destinations(as_text(
       channel::find_in_bundle(runtime::lent_files(), channel::kDestinationsEntry).value_or(ByteView())));
 }

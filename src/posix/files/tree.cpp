@@ -7,6 +7,7 @@
 #include "posix/base/setbacks.h"
 #include "posix/descriptors/table.h"
 #include "posix/files/open_file.h"
+#include "posix/files/zones.h"
 
 namespace ccr::posix {
 namespace {
@@ -48,6 +49,9 @@ Place step(const std::shared_ptr<Node>& folder, std::string_view name) {
   if (name == ".") return {.node = folder};
   if (name == "..") return {folder->parent.expired() ? -ENOENT : 0, folder->parent.lock()};
   const auto entry = folder->entries.find(name);
+  if (entry != folder->entries.end() && !entry->second->packed.empty()) {
+    if (const long error = unpack_zone(*entry->second)) return {error};
+  }
   return {0, entry != folder->entries.end() ? entry->second : nullptr, folder, String(name)};
 }
 
@@ -60,6 +64,7 @@ Node::Node(mode_t its_mode)
 // lock or a marker, unless it is the last save of a program that has nothing.
 void Node::touch() {
   modified = changed = now();
+  if (is_zone) is_zone = false;
   if (!is_written && S_ISREG(mode) && !runtime::is_starting())
     is_written = contents.size() != 0 || is_asked_to_end();
 }
@@ -90,6 +95,7 @@ void Node::add(const String& name, const std::shared_ptr<Node>& node) {
   listing.emplace(position, &*entries.emplace(name, node).first);
   node->changed = now();
   node->awaits_name = false;
+  if (node->packed.empty()) node->is_zone = false;  // the program has moved or linked it
   ++node->links;
   if (node->is_folder()) {
     node->parent = weak_from_this();

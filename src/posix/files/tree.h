@@ -27,8 +27,10 @@ struct Node : std::enable_shared_from_this<Node> {
   nlink_t links = 0;
   Moment accessed, modified, changed;
   Contents contents;
-  String target;                                  // of a symbolic link
-  Entries entries;                                // of a folder, like the next two
+  ByteView packed;       // what a time zone's file is to hold, until a path first leads to it
+  bool is_zone = false;  // as ccr has put it there
+  String target;         // of a symbolic link
+  Entries entries;       // of a folder, like the next two
   Map<long, const Entries::value_type*> listing;  // by a position that outlasts the other entries
   std::weak_ptr<Node> parent;
   size_t mapped_size = 0;             // shared, from its start: now, or until the program was asked to end

@@ -1,0 +1,75 @@
+"""What a program with a main is given: its environment, its files and its time zones."""
+
+import json
+
+from harness.processes import run
+from operating import Client, cut_power, expect, fail_over, notes
+
+SECRET = "hunter2 = 'é'"
+
+
+def test_its_environment_and_files_outlast_everything(scope, cluster, binaries, tmp_path, monkeypatch):
+    control, port, program = cluster.control, cluster.workload_ports[0], binaries / "ccr-posix-server"
+    (tmp_path / "conf").mkdir()
+    for name in "conf/limits", "conf/old", "key:1":
+        (tmp_path / name).write_text(name)
+    monkeypatch.setenv("PASSWORD", SECRET)
+    flags = ["--env", "PASSWORD", "--env=TZ=America/New_York", "--env", "MODE=a,b", "--env", "EMPTY="]
+    for file in "conf:/etc/desk", "key:1", "key:1:/etc/ssl/", "key:1:keys/desk.pem":
+        flags += ["--file", f"{tmp_path}/{file}"]
+    expect(cluster, 0, "create", "app", "--memory=128MiB", f"--port={port}:7000", *flags, "--", program)
+
+    def look(client, *questions):
+        return [notes(client, question)[0] for question in questions]
+
+    def check(client):
+        assert look(client, "variable\nPASSWORD", "variable\nMODE", "variable\nEMPTY") == [SECRET, "a,b", ""]
+        assert look(client, "summer_noon", "show_file\n/etc/desk/limits") == ["08:00 EDT", "conf/limits"]
+        for path in "/key:1", "/etc/ssl/key:1", "/keys/desk.pem":
+            assert look(client, f"show_file\n{path}") == ["key:1"]
+
+    check(client := Client(scope, port))
+    fail_over(scope, cluster, tmp_path)
+    check(client)
+    cut_power(scope, cluster, tmp_path)
+    check(client := Client(scope, port))
+    notes(client, "set_zone\nAsia/Kolkata")
+    assert look(client, "summer_noon") == ["17:30 IST"]
+    notes(client, "write_file\njournal")
+
+    expect(cluster, 0, "backup", "app", tmp_path / "backup")
+    expect(cluster, 0, "create", "copy", "--port", f"{port + 1}:7000", "--from", tmp_path / "backup")
+    assert look(Client(scope, port + 1), "variable\nPASSWORD", "summer_noon") == [SECRET, "17:30 IST"]
+    expect(cluster, 0, "upgrade", "app", "--restart", "--", program)
+    check(Client(scope, port))
+
+    restart = ["upgrade", "app", "--restart", "--file"]
+    assert "has made or changed" in expect(cluster, 1, *restart, f"{tmp_path}/conf:journal/a", "--", program)
+    (tmp_path / "conf/old").unlink()
+    flags = ["--unset-env=TZ", "--env=MODE=c", "--file=/usr/share/zoneinfo/Europe/Paris:/etc/localtime"]
+    notes(Client(scope, port), "write_file\njournal")
+    expect(cluster, 0, *restart, f"{tmp_path}/conf/:/etc/desk/", *flags, "--", program)
+    questions = "variable\nPASSWORD", "variable\nMODE", "summer_noon", "show_file\n/etc/desk/old"
+    assert look(Client(scope, port), *questions) == [SECRET, "c", "14:00 CEST", "missing"]
+    for words in ["status", "--json"], ["events", "--json"]:
+        assert "hunter2" not in json.dumps(json.loads(run(control.command(*words))))
+
+
+def test_a_bad_flag_changes_nothing(cluster, binaries, tmp_path):
+    (file := tmp_path / "limits").write_text("7")
+    create = ["create", "app", "--memory=64MiB", f"--port={cluster.workload_ports[0]}"]
+    for code, words, flags in [
+        (1, "no time zone", ["--env=TZ=America/NewYork"]),
+        (2, "A is given twice", ["--env=A=hunter2", "--env=A=hunter2"]),
+        (2, "is not set here", ["--env=NO_SUCH_VARIABLE"]),
+        (2, "name is empty", ["--env==hunter2"]),
+        (1, "two files called etc/a", [f"--file={file}:/etc/a", f"--file={file}:etc//a/b"]),
+        (1, "two files called etc", [f"--file={file}:/etc/a", f"--file={file}:etc"]),
+        (1, "'..'", [f"--file={file}:../a"]),
+        (1, "neither FROM nor FROM:TO", [f"--file={file}:"]),
+    ]:
+        said = expect(cluster, code, *create, *flags, "--", binaries / "ccr-posix-server")
+        assert words in said and "hunter2" not in said
+    assert "with a main" in expect(cluster, 1, *create, "--env=A=1", "--", binaries / "ccr-matcher")
+    assert "ccr upgrade" in expect(cluster, 2, "set", "app", "--env=A=1")
+    assert cluster.control.status() == {}
