@@ -203,19 +203,21 @@ class Experiment:
 
     def _inject_faults(self, rack: Rack, fault: Fault) -> None:
         names = [workload.name for workload in rack.workloads]
-        moments = random.Random(self._options.seed)
+        moments, in_bursts = random.Random(self._options.seed), self._options.in_bursts
         self._sleep_until(SETTLE_SECONDS)
         for attempt in range(self._options.tries):
-            first = attempt * fault.count % len(names)
+            # The last victim may be moving back by the next burst, and has a witness on the next host.
+            first = attempt * (1 - 2 * fault.count if in_bursts else fault.count) % len(names)
             order = names[first:] + names[:first]
-            at = self._await_burst(rack) + moments.uniform(0, BURST_SECONDS) if self._options.in_bursts else 0
+            at = self._await_burst(rack) + moments.uniform(0, BURST_SECONDS) if in_bursts else 0
             failover = faults.fail_over(rack, fault, order, self._terms, self._start_unix + at)
             self._failovers.append(failover)
             progress(
                 f"{fault.kind} {', '.join(failover.hosts)}: "
                 f"all protected after {failover.all_protected_seconds:.1f} s"
             )
-            self._sleep_until(time.time() - self._start_unix + SETTLE_SECONDS)
+            if not in_bursts or attempt + 1 == self._options.tries:
+                self._sleep_until(time.time() - self._start_unix + SETTLE_SECONDS)
 
     def _await_burst(self, rack: Rack) -> float:
         """Returns its time shortly before it, with every workload protected."""

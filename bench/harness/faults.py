@@ -4,10 +4,12 @@ import signal
 import statistics
 import time
 from collections.abc import Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 from harness.control import ROLES, SLOW_SECONDS, Control, Status, unprotected
 from harness.load import SLICE_SECONDS, slices_between
+from harness.newcomers import longest_handshake_ms
 from harness.options import Fault, LinkDrop
 from harness.processes import Process
 from harness.rack import Rack
@@ -26,6 +28,7 @@ class Failover:
     victims: list[str]  # the workloads whose primary was on one of them
     protected_seconds: float  # until the victims were protected
     all_protected_seconds: float  # and those that lost a replica too
+    handshake_ms: float = 0  # the longest of a new connection to a victim's address
 
 
 class Terms:
@@ -107,9 +110,14 @@ def fail_over(
     def moved(status: Status) -> bool:
         return all(status[name]["term"] > before[name]["term"] for name in victims)
 
+    addressed = [each for each in rack.workloads if rack.segment and each.name in victims]
+    targets = list(zip(rack.addresses_of(addressed), (each.port for each in addressed)))
+    newcomers = ThreadPoolExecutor(1)
     time.sleep(max(0, at_unix - time.time()))
     began = time.time()
     hit(rack, chosen, fault.kind)
+    handshakes = newcomers.submit(longest_handshake_ms, rack.clients, targets)
+    newcomers.shutdown(wait=False)
     wait_for(f"a takeover from {', '.join(chosen)}", lambda: moved(look()), TAKEOVER_SECONDS, 0.1)
     back_at = time.time() + DOWN_SECONDS
     wait_for("the clock", lambda: look() and time.time() >= back_at, TAKEOVER_SECONDS, 0.2)
@@ -117,7 +125,7 @@ def fail_over(
         bring_back(rack, name, fault.kind)
     wait_for("protection after a failover", lambda: not unprotected(look()), SLOW_SECONDS, 0.2)
     terms.excuse(victims)
-    return Failover(began, chosen, victims, protected_at[0] - began, time.time() - began)
+    return Failover(began, chosen, victims, protected_at[0] - began, time.time() - began, handshakes.result())
 
 
 def refill(control: Control, hosts: Mapping[str, Process], role: str, name: str) -> Json:
@@ -172,6 +180,7 @@ def describe_failovers(
                 "hosts": failover.hosts,
                 "victims": failover.victims,
                 "pause_ms": max(waits[name] for name in failover.victims),
+                "handshake_ms": failover.handshake_ms,
                 "others_longest_wait_ms": max(
                     (waits[name] for name in waits if name not in failover.victims), default=0
                 ),

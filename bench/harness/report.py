@@ -1,5 +1,6 @@
 """The results of bench/rack as text. The last lines are `name=number`, for scripts to read."""
 
+import statistics
 from collections.abc import Iterator, Sequence
 
 from harness.load import QUANTILES
@@ -176,6 +177,7 @@ def failover_table(results: Json) -> Iterator[str]:
             "at s",
             "primaries",
             "pause ms",
+            "connect ms",
             "others' wait ms",
             "p99 back s",
             "protected s",
@@ -187,6 +189,7 @@ def failover_table(results: Json) -> Iterator[str]:
                 f"{each['at_seconds']:.1f}",
                 len(each["victims"]),
                 f"{each['pause_ms']:.1f}",
+                f"{each['handshake_ms']:.1f}",
                 f"{each['others_longest_wait_ms']:.1f}",
                 *(
                     seconds_text(each[f"{name}_seconds"])
@@ -204,7 +207,9 @@ def metrics(results: Json) -> dict[str, float]:
     if "link" in results:
         numbers["link_gbit_s"] = results["link"]["gbit_s"]
     if results.get("failovers"):
-        numbers["worst_pause_ms"] = max(each["pause_ms"] for each in results["failovers"])
+        for name in ("handshake", "pause"):
+            waits = [each[f"{name}_ms"] for each in results["failovers"]]
+            numbers |= {f"median_{name}_ms": statistics.median(waits), f"worst_{name}_ms": max(waits)}
     if matchers := results["matchers"]:
         numbers["achieved_rate"] = results["load"]["pooled"]["achieved_rate"]
         numbers["p99_worst_second_ms"] = max(each["worst_second"]["p99_ms"] for each in matchers.values())

@@ -7,6 +7,10 @@ constexpr Duration kSetUpInterval = 1s;  // a network manager may have removed t
 
 }  // namespace
 
+ClientDevice::~ClientDevice() {
+  if (seen_) std::ignore = edge::remove_leftovers(*seen_);
+}
+
 Result<> ClientDevice::open(const std::string& name) {
   const edge::Device device = CCR_TRY(edge::Device::find(name));
   CCR_TRY(edge::check_support());
@@ -23,6 +27,8 @@ void ClientDevice::look(Time now) {
   if (device && now >= next_set_up_) {
     device = edge::set_up(*device).map([&] { return *device; });
     if (device) next_set_up_ = now + kSetUpInterval;
+    // Each stays for one interval, in which a successor recalls its segments (T7).
+    if (device) leftovers_ = edge::remove_leftovers(*device, &leftovers_).value_or(edge::Leftovers());
   }
   const std::lock_guard lock(mutex_);
   seen_ = std::move(device);

@@ -12,6 +12,8 @@ class ClientDevice {
  public:
   static constexpr Duration kLookInterval = 100ms;
 
+  ~ClientDevice();
+
   // Before the first copy. These two block for a moment.
   Result<> open(const std::string& name);  // names what the host lacks
   void look(Time now);
@@ -25,6 +27,7 @@ class ClientDevice {
 
   std::string name_;
   Time next_set_up_{};
+  edge::Leftovers leftovers_;
   mutable std::mutex mutex_;
   Result<edge::Device> seen_ = fail("it has no --client-device");
 };

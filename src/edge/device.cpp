@@ -151,7 +151,9 @@ Result<> set_up(const Device& device) {
   return {};
 }
 
-Result<> remove_leftovers(const Device& device) { return Filter::remove_leftovers(device); }
+Result<Leftovers> remove_leftovers(const Device& device, const Leftovers* only) {
+  return Filter::remove_leftovers(device, only);
+}
 
 Result<std::optional<std::string>> find_holder(const Device& device, const tcp::Ip& ip, Duration patience) {
   if (device.is_local(ip) || Filter::is_attached(device, ip)) return text_of(device.mac);

@@ -5,6 +5,8 @@
 // marked packets to this machine.
 #pragma once
 
+#include <set>
+
 #include "base/time.h"
 #include "protocol/tcp/kernel.h"
 
@@ -36,8 +38,10 @@ Result<> check_support();
 // manager. That is cheap.
 Result<> set_up(const Device& device);
 
-// Detaches the filters of processes that have died. For a host's start.
-Result<> remove_leftovers(const Device& device);
+// Detaches the filters whose owners have stopped or died: all, or only those that an earlier call has spared
+// and returned.
+using Leftovers = std::set<uint32_t>;
+Result<Leftovers> remove_leftovers(const Device& device, const Leftovers* only = nullptr);
 
 // Asks the subnet, and blocks for up to `patience`. Returns the MAC of a machine that has the address.
 Result<std::optional<std::string>> find_holder(const Device& device, const tcp::Ip& ip,

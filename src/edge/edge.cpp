@@ -16,6 +16,7 @@ namespace ccr::edge {
 namespace {
 
 constexpr size_t kCapturesPerTurn = 256;  // so that a flood leaves the loop time for its clients
+constexpr size_t kMostKeepers = 4;
 constexpr int kDescriptorsAhead = 16000;
 constexpr uint32_t kLargestMss = 32767;  // that TCP_MAXSEG takes
 
@@ -76,12 +77,10 @@ Edge::~Edge() { end(); }
 
 void Edge::end() {
   packets_ = {};
-  service_.reset();
   if (!wire_) return;
+  wire_->filter->retire([this] { service_.reset(); });
   wire_->to_peers.flush();
   wire_->to_strangers.flush();
-  wire_->filter->set_lease(Time());
-  wire_->filter->detach();
 }
 
 Reservation Edge::stop() && {
@@ -122,6 +121,8 @@ void Edge::take_packets() {
       question->target == wire_->ip ? service_->on_asked(question->asker) : on_claim(question->asker);
     } else if (const auto* claim = std::get_if<Claim>(&packet)) {
       on_claim(claim->holder);
+    } else if (const auto* keeper = std::get_if<Keeper>(&packet)) {
+      if (keepers_.size() < kMostKeepers) keepers_.insert(keeper->mac);
     } else if (const auto* ping = std::get_if<Ping>(&packet)) {
       write_pong(wire_->to_strangers.add(ping->from), wire_->ip, *ping);
     }
@@ -154,6 +155,7 @@ void Edge::send(const tcp::Segment& segment, Recipient recipient) {
 bool Edge::can_reach(const tcp::Ip& ip) { return ip.is_v4() == wire_->ip.is_v4() && ip.is_unicast(); }
 
 void Edge::announce() {
+  if (keepers_.empty()) send_frame(wire_->claims, wire_->device, who_keeps_frame(wire_->own()));
   Bytes frame = announcement_frame(wire_->own());
   send_frame(wire_->claims, wire_->device, frame);
   std::ranges::copy(wire_->device.mac, frame.begin());  // for this machine itself
@@ -162,6 +164,12 @@ void Edge::announce() {
 
 void Edge::answer(const tcp::Neighbour& neighbour) {
   send_frame(wire_->claims, wire_->device, answer_frame(wire_->own(), neighbour));
+}
+
+bool Edge::recall(const tcp::Tuple& tuple, uint32_t expected) {
+  for (const Mac& keeper : keepers_)
+    send_frame(wire_->claims, wire_->device, recall_frame(wire_->own(), keeper, tuple, expected));
+  return !keepers_.empty();
 }
 
 uint64_t Edge::random() { return random_id(); }

@@ -54,6 +54,7 @@ class Edge final : tcp::Kernel {
   bool can_reach(const tcp::Ip& ip) override;
   void announce() override;
   void answer(const tcp::Neighbour& neighbour) override;
+  bool recall(const tcp::Tuple& tuple, uint32_t expected) override;
   uint64_t random() override;
   void take_packets();
 
@@ -65,6 +66,7 @@ class Edge final : tcp::Kernel {
   std::optional<tcp::Service> service_;
   net::Watch packets_;
   std::set<int> warned_;
+  std::set<std::array<uint8_t, 6>> keepers_;  // their MACs
 };
 
 }  // namespace ccr::edge

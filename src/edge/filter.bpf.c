@@ -1,14 +1,7 @@
 // The tc programs of one address. They find a packet's gate, and apply what protocol/tcp/gate.h decides.
-#include <linux/bpf.h>
-#include <linux/if_ether.h>
-#include <linux/if_packet.h>
-#include <linux/in.h>
-#include <linux/pkt_cls.h>
-
-#include <bpf/bpf_endian.h>
-#include <bpf/bpf_helpers.h>
-
 #include "edge/filter_layout.h"
+#include "edge/headers.bpf.h"
+#include "edge/last_segment.bpf.h"
 #include "protocol/tcp/gate.h"
 
 struct {
@@ -39,46 +32,6 @@ struct {
   __uint(type, BPF_MAP_TYPE_RINGBUF);
   __uint(max_entries, kRingBytes);
 } captures SEC(".maps");
-
-#define GO_ON TC_ACT_UNSPEC    // to the next filter
-#define SWALLOW TC_ACT_STOLEN  // unlike TC_ACT_SHOT, a socket takes it for sent
-
-enum { kTcpBytes = 20, kIcmpV6 = 58, kSolicitation = 135, kAdvertisement = 136, kNoOperations = 0x01010101 };
-
-struct Packet {
-  __u32 from[4], to[4];
-  __u32 payload_at;
-  __u8 protocol;  // 0 for a fragment
-};
-
-struct Tcp {  // in the wire's byte order
-  __u16 from_port, to_port;
-  __u32 seq, ack;
-  __u32 control;  // the header's size, the flags and the window
-};
-
-static __always_inline int is_same(const __u32* a, const __u32* b) {
-  return a[3] == b[3] && a[2] == b[2] && a[1] == b[1] && a[0] == b[0];
-}
-
-static __always_inline int read_ip(struct __sk_buff* skb, struct Packet* packet) {
-  __u32 words[10] = {};  // without CAP_PERFMON, the verifier wants even these to be set
-  const __u8* bytes = (const __u8*)words;
-  if (skb->protocol == bpf_htons(ETH_P_IP) && bpf_skb_load_bytes(skb, ETH_HLEN, words, 20) == 0) {
-    const int is_fragment = (words[1] & bpf_htonl(0x3fff)) != 0;
-    *packet = (struct Packet){{0, 0, bpf_htonl(0xffff), words[3]},
-                              {0, 0, bpf_htonl(0xffff), words[4]},
-                              ETH_HLEN + (bytes[0] & 15) * 4,
-                              is_fragment ? 0 : bytes[9]};
-    return 1;
-  }
-  if (skb->protocol != bpf_htons(ETH_P_IPV6) || bpf_skb_load_bytes(skb, ETH_HLEN, words, 40) != 0) return 0;
-  *packet = (struct Packet){{words[2], words[3], words[4], words[5]},
-                            {words[6], words[7], words[8], words[9]},
-                            ETH_HLEN + 40,
-                            bytes[6]};
-  return 1;
-}
 
 static __always_inline void capture(struct __sk_buff* skb) {
   struct Capture captured = {.size = skb->len < kCapturedBytes ? skb->len : kCapturedBytes};
@@ -112,50 +65,9 @@ static __always_inline int is_discovery_about(struct __sk_buff* skb, const struc
   return (type == kSolicitation || type == kAdvertisement) && is_same(words + 2, address);
 }
 
-static __always_inline const struct GateEntry* find_entry(const __u32* peer, __u16 peer_port,
-                                                          __u16 own_port) {
+static __always_inline struct GateEntry* find_entry(const __u32* peer, __u16 peer_port, __u16 own_port) {
   const struct GateKey key = {{peer[0], peer[1], peer[2], peer[3]}, peer_port, own_port};
   return bpf_map_lookup_elem(&gate_entries, &key);
-}
-
-static __always_inline __u32 header_bytes(const struct Tcp* tcp) {
-  return (bpf_ntohl(tcp->control) >> 28) * 4;
-}
-
-static __always_inline struct Header header_of(struct __sk_buff* skb, __u32 at, const struct Tcp* tcp) {
-  const __u32 control = bpf_ntohl(tcp->control);
-  return (struct Header){bpf_ntohl(tcp->seq), bpf_ntohl(tcp->ack), skb->len - at - header_bytes(tcp), control,
-                         control >> 16};
-}
-
-// Returns whether it failed. The helper knows if the checksum is still to be made by the card.
-static __always_inline int replace(struct __sk_buff* skb, __u32 at, __u32 offset, __u32 old, __u32 new) {
-  return old != new && (bpf_skb_store_bytes(skb, at + offset, &new, 4, 0) != 0 ||
-                        bpf_l4_csum_replace(skb, at + 16, old, new, 4) != 0);
-}
-
-static __always_inline int rewrite(struct __sk_buff* skb, __u32 at, const struct Tcp* tcp,
-                                   const struct Header* header) {
-  const __u32 control = (bpf_ntohl(tcp->control) & 0xff000000) | header->flags << 16 | header->window;
-  return replace(skb, at, 4, tcp->seq, bpf_htonl(header->seq)) ||
-         replace(skb, at, 8, tcp->ack, bpf_htonl(header->ack)) ||
-         replace(skb, at, 12, tcp->control, bpf_htonl(control));
-}
-
-// Replaces the source's address, or else the destination's.
-static __always_inline int translate(struct __sk_buff* skb, __u32 at, int is_source, const __u32* old,
-                                     const __u32* new) {
-  const int is_v4 = skb->protocol == bpf_htons(ETH_P_IP);
-  const __u32 last_word_at = ETH_HLEN + (is_v4 ? (is_source ? 12 : 16) : (is_source ? 20 : 36));
-  int failed = is_v4 && bpf_l3_csum_replace(skb, ETH_HLEN + 10, old[3], new[3], 4) != 0;
-#pragma unroll
-  for (__u32 i = 0; i < 4; ++i) {
-    const __u32 word = new[3 - i];
-    if (is_v4 && i > 0) break;
-    failed |= bpf_skb_store_bytes(skb, last_word_at - 4 * i, &word, 4, 0) != 0 ||
-              bpf_l4_csum_replace(skb, at + 16, old[3 - i], word, 4 | BPF_F_PSEUDO_HDR) != 0;
-  }
-  return failed;
 }
 
 // Timestamps are declined, so SACK blocks are the only options.
@@ -213,7 +125,7 @@ SEC("tc") int ccr_leaving(struct __sk_buff* skb) {
   if (!state) return SWALLOW;
   gate->kernel_unacked = state->snd_una;
 
-  struct Header header = header_of(skb, at, &tcp);
+  struct Header header = header_of(&packet, &tcp);
   const __u32 wanted = header.ack;
   const enum Verdict verdict = pass_leaving(gate, &header, bpf_ktime_get_ns());
   if (verdict == kPass) gate->sack_words = 0;
@@ -233,11 +145,36 @@ static __always_inline int take_icmp(struct __sk_buff* skb, const struct Packet*
   return TC_ACT_OK;
 }
 
+// Only an owner that has lost its lease can have a successor. It turns the frame into the answer.
+static __always_inline int take_recall(struct __sk_buff* skb, const struct Settings* own) {
+  struct Recall recall = {};
+  __u8 asker[ETH_ALEN] = {};
+  if (bpf_skb_load_bytes(skb, ETH_HLEN, &recall, sizeof recall) != 0 || recall.magic != kRecallMagic ||
+      !is_same(recall.address, own->address))
+    return GO_ON;
+  if (recall.kind == kKeeperIsHere) return capture_stranger(skb, 1);
+  if (bpf_ktime_get_ns() < own->lease_until_ns) return SWALLOW;
+  if (recall.kind == kWhoKeeps) {
+    recall.kind = kKeeperIsHere;
+    if (bpf_skb_store_bytes(skb, ETH_HLEN, &recall, sizeof recall, 0) != 0) return SWALLOW;
+  } else {
+    struct GateEntry* entry = bpf_map_lookup_elem(&gate_entries, &recall.connection);
+    if (!entry || !give_back(skb, &recall, &entry->last)) return SWALLOW;
+  }
+  if (bpf_skb_load_bytes(skb, ETH_ALEN, asker, ETH_ALEN) != 0 ||
+      bpf_skb_store_bytes(skb, 0, asker, ETH_ALEN, 0) != 0 ||
+      bpf_skb_store_bytes(skb, ETH_ALEN, own->mac, ETH_ALEN, 0) != 0)
+    return SWALLOW;
+  skb->mark = kOwnMark;
+  return bpf_redirect(skb->ifindex, 0);
+}
+
 SEC("tc") int ccr_arriving(struct __sk_buff* skb) {
   struct Settings* own = get_settings();
   struct Packet packet = {};
   if (!own || skb->pkt_type == PACKET_OTHERHOST || (skb->vlan_present && (skb->vlan_tci & 0xfff) != 0))
     return GO_ON;
+  if (skb->protocol == bpf_htons(kRecallType)) return take_recall(skb, own);
   const int is_ip = read_ip(skb, &packet);
   const int is_ours = is_ip && is_same(packet.to, own->address);
   if (is_arp_about(skb, own->address) || is_discovery_about(skb, &packet, own->address)) {
@@ -250,17 +187,12 @@ SEC("tc") int ccr_arriving(struct __sk_buff* skb) {
   struct Tcp tcp = {};
   const __u32 at = packet.payload_at;
   if (packet.protocol != IPPROTO_TCP || bpf_skb_load_bytes(skb, at, &tcp, sizeof tcp) != 0) return SWALLOW;
-  const struct GateEntry* entry = find_entry(packet.from, tcp.from_port, tcp.to_port);
+  struct GateEntry* entry = find_entry(packet.from, tcp.from_port, tcp.to_port);
   struct Gate* gate = entry ? bpf_map_lookup_elem(&gates, &entry->number) : 0;
   if (!gate) return take_stray(skb, &packet, &tcp, own);
   if (skb->mark == kLocalMark && !entry->is_local) return SWALLOW;  // the machine has got its address since
-  struct Header header = header_of(skb, at, &tcp);
-  if (!gate->is_heard) {  // a short frame is padded, so only its header knows its length
-    __u16 size = 0;
-    const int is_v4 = skb->protocol == bpf_htons(ETH_P_IP);
-    bpf_skb_load_bytes(skb, ETH_HLEN + (is_v4 ? 2 : 4), &size, 2);
-    if (size != 0) header.length = bpf_ntohs(size) - (is_v4 ? at - ETH_HLEN : 0) - header_bytes(&tcp);
-  }
+  struct Header header = header_of(&packet, &tcp);
+  if (is_worth_keeping(gate, &header)) keep(skb, &packet, &header, &entry->last);
   const enum Verdict verdict = pass_arriving(gate, &header);
   if (verdict == kPassAndTell) capture(skb);
   if (verdict == kSwallowAndTell) return capture_stranger(skb, 1);

@@ -92,7 +92,6 @@ Result<std::unique_ptr<Filter>> Filter::load(const tcp::Ip& ip) {
 }
 
 Filter::~Filter() {
-  detach();
   ring_buffer__free(ring_);
   bpf_object__close(object_);
 }
@@ -107,7 +106,7 @@ Result<> Filter::add_hook(const Device& device) {
                     device.name);
 }
 
-Result<> Filter::remove_leftovers(const Device& device) {
+Result<Leftovers> Filter::remove_leftovers(const Device& device, const Leftovers* only) {
   silence_library();
   std::set<uint32_t> handles;
   const tcmsg egress{.tcm_ifindex = device.index, .tcm_parent = TC_H_MAKE(TC_H_CLSACT, TC_H_MIN_EGRESS)};
@@ -119,10 +118,17 @@ Result<> Filter::remove_leftovers(const Device& device) {
                         .starts_with("ccr_leaving"))
                   handles.insert(filter.tcm_handle);
               }));
+  Leftovers spared;
   for (const uint32_t handle : handles) {
-    if (const Result<Fd> held = lock(device.index, handle)) detach_programs(device.index, handle);
+    const Result<Fd> held = lock(device.index, handle);
+    if (!held) continue;
+    if (only == nullptr || only->contains(handle)) {
+      detach_programs(device.index, handle);
+    } else {
+      spared.insert(handle);
+    }
   }
-  return {};
+  return spared;
 }
 
 bool Filter::is_attached(const Device& device, const tcp::Ip& ip) {
@@ -136,7 +142,10 @@ Result<> Filter::attach(const Device& device) {
   if (!held && held.error().code == EADDRINUSE)
     return tl::unexpected(Error{fmt::format("{} is already served on this machine", ip_.text()), EADDRINUSE});
   lock_ = CCR_TRY(held);
-  device_index_ = device.index;
+  is_retired_ = false;
+  for (const Retired& one : std::exchange(retired_, {})) remove_gate(one.tuple, one.is_local, one.gate);
+  take_captures(SIZE_MAX, [](ByteView) {});
+  std::ranges::copy(device.mac, reinterpret_cast<Settings*>(settings_.data())->mac);
   const auto add = [&](const char* name, bpf_tc_attach_point point, uint32_t handle, uint32_t priority) {
     const bpf_tc_hook hook = hook_of(device.index, point);
     bpf_tc_opts options{.sz = sizeof options,
@@ -153,16 +162,16 @@ Result<> Filter::attach(const Device& device) {
   auto error =
       fail_errno("attach the packet filter to {}, which needs CONFIG_NET_CLS_BPF and tc's priorities 1 and 2",
                  device.name);
-  detach();
+  detach_programs(device.index, handle_of(ip_));
+  lock_ = {};
   return error;
 }
 
-void Filter::detach() {
-  if (!lock_) return;
+void Filter::retire(const std::function<void()>& close_sockets) {
   set_lease(Time());
-  detach_programs(device_index_, handle_of(ip_));
-  take_captures(SIZE_MAX, [](ByteView) {});
-  lock_ = {};
+  is_retired_ = true;
+  close_sockets();
+  lock_ = {};  // only now may a successor on this machine take their ports
 }
 
 void Filter::set_lease(Time until) {
@@ -197,6 +206,8 @@ void Filter::remove_entry(const tcp::Ip& peer, const tcp::Tuple& ports) {
 }
 
 void Filter::remove_gate(const tcp::Tuple& tuple, bool is_local, tcp::Gate* gate) {
+  CCR_SHARED(gate->is_open) = 0;
+  if (is_retired_) return retired_.push_back({tuple, is_local, gate});
   remove_entry(tuple.peer, tuple);
   if (is_local) remove_entry(ip_, tuple);
   free_gates_.push_back(gate - reinterpret_cast<tcp::Gate*>(gates_.data()));

@@ -22,11 +22,13 @@ class Filter {
   ~Filter();
 
   static Result<> add_hook(const Device& device);
-  static Result<> remove_leftovers(const Device& device);
+  static Result<Leftovers> remove_leftovers(const Device& device, const Leftovers* only);
   static bool is_attached(const Device& device, const tcp::Ip& ip);  // by a process that lives
 
   Result<> attach(const Device& device);  // EADDRINUSE if another is
-  void detach();                          // if it is attached
+  // It stays on the device as a dead process's would, with the gates that `close_sockets` removes, so that a
+  // successor can recall their segments.
+  void retire(const std::function<void()>& close_sockets);
 
   void set_lease(Time until);
   // `is_local` says that the peer is this machine, as in GateEntry.
@@ -49,8 +51,14 @@ class Filter {
   Mapping gates_;
   int gate_entries_ = -1;
   std::deque<uint32_t> free_gates_;  // the oldest first, since the filter may still be running on a fresh one
-  int device_index_ = 0;
   Fd lock_;
+  struct Retired {
+    tcp::Tuple tuple;
+    bool is_local;
+    tcp::Gate* gate;
+  };
+  std::vector<Retired> retired_;
+  bool is_retired_ = false;
   const std::function<void(ByteView)>* on_frame_ = nullptr;
   size_t frames_left_ = 0;
 };

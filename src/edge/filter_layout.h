@@ -21,6 +21,7 @@ enum { kGates = 65536, kRingBytes = 1 << 20, kCapturedBytes = 152, kResetSlots =
 struct Settings {
   __u32 address[4];                // IPv4 is mapped into IPv6
   __u64 lease_until_ns;            // CLOCK_MONOTONIC
+  __u8 mac[8];                     // the device's, in the first six
   __u32 last_resets[kResetSlots];  // the filter's own: hashes of strangers that may have answered a challenge
 };
 
@@ -29,12 +30,36 @@ struct GateKey {  // in the wire's byte order
   __u16 peer_port, own_port;
 };
 
+enum { kMostKeptHeaders = 120, kMostKeptData = 1460 };
+
+struct LastSegment {  // the filter's own
+  __u32 is_locked;
+  __u32 seq, end;
+  __u16 size;  // 0 if there is none
+  __u8 tcp_at, is_merged;
+  __u64 arrived_ns;
+  __u8 bytes[kMostKeptHeaders + kMostKeptData];  // an IP packet
+};
+
 // The kernel would reach a peer on its own machine by the loopback device, past the filter. So such a socket
 // takes its own address for the peer's, and the filter translates. It then has an entry under either address.
 struct GateEntry {
   __u32 number;
   __u32 is_local;
   __u32 other_peer[4];  // if it is local
+  struct LastSegment last;
+};
+
+// What a successor and its predecessors' filters say to each other, right behind an Ethernet header.
+enum { kRecallType = 0x88b5, kRecallMagic = 0x31726363 };  // IEEE 802's type for local use, and "ccr1"
+enum { kWhoKeeps, kKeeperIsHere, kGiveBack };
+
+struct Recall {  // in the wire's byte order
+  __u32 magic;
+  __u8 kind, unused[3];
+  __u32 address[4];
+  struct GateKey connection;  // these two for kGiveBack
+  __u32 expected;
 };
 
 struct Capture {  // the start of a frame that the owner must see

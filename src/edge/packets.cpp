@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "edge/filter_layout.h"
+
 namespace ccr::edge {
 namespace {
 
@@ -208,6 +210,14 @@ Bytes discovery_frame(IcmpType type, uint8_t flags, const tcp::Neighbour& from, 
   return frame;
 }
 
+Bytes frame_of(Recall recall, const tcp::Neighbour& own, const Mac& to) {
+  recall.magic = kRecallMagic;
+  std::memcpy(recall.address, own.ip.bytes.data(), sizeof recall.address);
+  Bytes frame = ethernet_header(to, own.mac, kRecallType);
+  Writer(frame).fixed(recall);
+  return frame;
+}
+
 }  // namespace
 
 Packet parse_frame(ByteView frame) {
@@ -216,6 +226,7 @@ Packet parse_frame(ByteView frame) {
   const auto sender = reader.fixed<Mac>();
   const uint16_t type = read16(reader);
   if (type == ETHERTYPE_ARP) return parse_arp(reader);
+  if (type == kRecallType) return reader.fixed<Recall>().kind == kKeeperIsHere ? Keeper{sender} : Packet();
   if (type != ETHERTYPE_IP && type != ETHERTYPE_IPV6) return {};
   const std::optional<Datagram> datagram = read_datagram(reader, type == ETHERTYPE_IP);
   if (!datagram) return {};
@@ -270,6 +281,16 @@ Bytes probe_frame(const Mac& own, const Ip& target) {
     return arp_frame(kRequest, {own, Ip::from_wire(std::array<uint8_t, 4>{})}, {.ip = target});
   const Ip group = solicited_group(target);
   return discovery_frame(kSolicitation, 0, {.mac = own}, {mac_of_group(group), group}, target);
+}
+
+Bytes who_keeps_frame(const tcp::Neighbour& own) { return frame_of({.kind = kWhoKeeps}, own, kBroadcast); }
+
+Bytes recall_frame(const tcp::Neighbour& own, const Mac& keeper, const tcp::Tuple& tuple, uint32_t expected) {
+  Recall recall{.kind = kGiveBack,
+                .connection = {.peer_port = htons(tuple.peer_port), .own_port = htons(tuple.own_port)},
+                .expected = htonl(expected)};
+  std::memcpy(recall.connection.peer, tuple.peer.bytes.data(), sizeof recall.connection.peer);
+  return frame_of(recall, own, keeper);
 }
 
 Ip solicited_group(const Ip& ip) {

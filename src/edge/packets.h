@@ -21,7 +21,10 @@ struct Ping {
   tcp::Ip from;
   ByteView body;  // after the checksum
 };
-using Packet = std::variant<std::monostate, tcp::Segment, Question, Claim, Ping>;
+struct Keeper {  // an earlier owner's machine, whose filter may have segments to give back
+  Mac mac;
+};
+using Packet = std::variant<std::monostate, tcp::Segment, Question, Claim, Ping, Keeper>;
 
 // Takes the start of an Ethernet frame from anybody. What is malformed, or of no use, is the monostate.
 Packet parse_frame(ByteView frame);
@@ -34,6 +37,10 @@ void write_pong(Bytes& to, const tcp::Ip& own, const Ping& ping);
 Bytes announcement_frame(const tcp::Neighbour& own);
 Bytes answer_frame(const tcp::Neighbour& own, const tcp::Neighbour& asker);
 Bytes probe_frame(const Mac& own, const tcp::Ip& target);
+
+// Ethernet frames, for earlier owners' filters (T7).
+Bytes who_keeps_frame(const tcp::Neighbour& own);
+Bytes recall_frame(const tcp::Neighbour& own, const Mac& keeper, const tcp::Tuple& tuple, uint32_t expected);
 
 tcp::Ip solicited_group(const tcp::Ip& ip);  // to which questions about an IPv6 address go
 

@@ -39,6 +39,24 @@ TEST_P(Failover, SoDoTheyWithLossAndRealChecksums) {
   finish_all();
 }
 
+// T7. The second kind of peer has many segments in flight, which the kernel has merged unless they are real.
+TEST_P(Failover, NoPeerNeedsItsTimerUnlessTheMachineHasDied) {
+  const Fault faults[] = {Fault::kKill, Fault::kFreeze, Fault::kCutOff, Fault::kKill};
+  network_->run(Network::kClients,
+                fmt::format("ip route add {} dev {} rto_min 60s", workload_->ip().text(), Network::kDevice));
+  for (const bool are_packets_real : {false, true}) {
+    if (are_packets_real) network_->make_real_packets();
+    for (const size_t bytes : {101, 1460, 2000, 100'000}) connect(tcp::kEchoPort, {.message_bytes = bytes});
+    ASSERT_TRUE(run_until_all_progress());
+    for (const Fault fault : faults) {
+      workload_->is_stalled = true;
+      run_for(20ms);
+      fail_over(fault);
+      ASSERT_FALSE(HasFailure());
+    }
+  }
+}
+
 TEST_P(Failover, SoDoesOneWithoutSackOrScaling) {
   network_->run(Network::kClients, "cd /proc/sys/net/ipv4; echo 0 >tcp_sack; echo 0 >tcp_window_scaling");
   connect(tcp::kEchoPort, {.message_bytes = 100'000});

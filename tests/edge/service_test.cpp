@@ -254,6 +254,10 @@ TEST_P(Served, OnlyADeadProcessesFilterIsRemoved) {
   EXPECT_TRUE(has_filter(machine_));
   workload_->kill(primary_);
   EXPECT_TRUE(has_filter(machine_));
+  const Leftovers none;
+  ASSERT_TRUE(network_->inside(
+      machine_, [&] { return remove_leftovers(Device::find(Network::kDevice).value(), &none); }));
+  EXPECT_TRUE(has_filter(machine_)) << "a successor may yet recall its segments";
   ASSERT_TRUE(tidy());
   EXPECT_FALSE(has_filter(machine_));
   EXPECT_FALSE(passes(kSocketMark)) << "as for a packet that has waited for a neighbour";
@@ -268,6 +272,9 @@ TEST_P(Served, OneMachineServesAnAddressOnce) {
   workload_->kill(primary_);
   ASSERT_TRUE(second.start(Clock::now()));
   Edge third(loop_, std::move(second).stop(), {}, guest);
+  EXPECT_TRUE(has_filter(machine_)) << "it stays for a successor's recalls";
+  network_->enter(machine_);
+  ASSERT_TRUE(remove_leftovers(host));
   EXPECT_FALSE(has_filter(machine_));
   network_->enter(machine_);
   EXPECT_TRUE(third.start(Clock::now()));

@@ -159,6 +159,7 @@ class Connection {
   void set_limits();
   void narrow_window_after_timeout(uint32_t newly_acknowledged);
   Time follow_window();
+  Time recall_input();
   void begin_calling(bool is_urgent);
   void begin_finishing();
   void call_peer();
@@ -193,7 +194,9 @@ class Connection {
   Time input_waits_since_ = Time::max();
   bool wants_parking_ = false;
   bool awaits_resent_input_ = false;  // the first since a takeover
-  Time narrow_until_ = Time::max();   // while the window is kept narrow
+  int recalls_ = 0;
+  Time next_recall_ = Time::max();
+  Time narrow_until_ = Time::max();  // while the window is kept narrow
 
   ByteRun output_;        // from what the peer is known to have
   uint64_t written_ = 0;  // by the application. A successor's may lag the output that it has inherited

@@ -17,6 +17,9 @@ constexpr int kCallsOfGoodbye = 6;
 constexpr int kCallsOfHandshake = 12;  // 12 s
 constexpr int kCallsOfOpen = 36;       // a minute
 
+constexpr int kRecalls = 4;
+constexpr Duration kFirstRecallGap = 5ms;
+
 constexpr uint32_t kNarrowWindow = 1 << kOwnScale;
 constexpr Duration kLongestNarrow = 50ms;
 
@@ -116,6 +119,18 @@ Time Connection::follow_window() {
   return Time::max();
 }
 
+// T7. Nothing that a receiver may say makes a peer resend its last segment before its timer of 200 ms. Once
+// the socket has that one, its SACK shows the peer which others were lost.
+Time Connection::recall_input() {
+  if (commons_.now < next_recall_) return next_recall_;
+  next_recall_ = Time::max();
+  const uint32_t expected = ack_at(input_.end()) + has_input_ended();
+  if (!socket_ || !awaits_resent_input_ || !is_after(gate_->peer_seq, expected)) return next_recall_;
+  commons_.kernel.recall(tuple(), expected);
+  if (++recalls_ < kRecalls) next_recall_ = commons_.now + kFirstRecallGap * (1 << (recalls_ - 1));
+  return next_recall_;
+}
+
 void Connection::begin_finishing() {
   if (ending() == Ending::kNone || peer_ != Peer::kHeard || gate_->is_finishing != 0) return;
   CCR_SHARED(gate_->finish_at) = seq_at(output_.end());
@@ -159,6 +174,10 @@ void Connection::look_at_gate() {
   if (peer_ != Peer::kHeard && CCR_SHARED(gate_->is_heard) != 0) {
     awaits_resent_input_ = peer_ == Peer::kUnheardSinceTakeover;
     peer_ = Peer::kHeard;
+    if (awaits_resent_input_) {
+      next_recall_ = commons_.now;
+      watch_at(recall_input());
+    }
     next_call_ = Time::max();
     if (phase() == Phase::kHalfOpen) {
       ++commons_.counters.accepted;

@@ -13,6 +13,7 @@ namespace ccr::protocol::tcp {
 
 enum { kFin = 0x01, kSyn = 0x02, kRst = 0x04, kAck = 0x10, kUrg = 0x20 };
 enum { kMaxSackWords = 9, kStallNs = 1000000000 };
+enum { kWindowBytes = 256 * 1024, kLongestKeptNs = 2000000000 };
 enum Verdict { kPass, kPassWithoutSack, kPassAndTell, kSwallow, kSwallowAndTell };
 
 struct Header {
@@ -48,6 +49,10 @@ struct Gate {
 
 CCR_GATE_FUNCTION int is_after(__u32 a, __u32 b) { return (__s32)(a - b) > 0; }
 CCR_GATE_FUNCTION __u32 earlier(__u32 a, __u32 b) { return is_after(a, b) ? b : a; }
+
+CCR_GATE_FUNCTION __u32 end_of(const struct Header* header) {
+  return header->seq + header->length + (header->flags & kFin);
+}
 
 CCR_GATE_FUNCTION __u16 window_field(__u32 ack, __u32 edge, __u8 scale) {
   const __u32 window = is_after(edge, ack) ? (edge - ack) >> (scale & 15) : 0;
@@ -113,7 +118,7 @@ CCR_GATE_FUNCTION enum Verdict pass_arriving(struct Gate* gate, struct Header* h
       gate->peer_is_ahead = gate->is_inherited;
       return kSwallowAndTell;
     }
-    gate->peer_seq = header->seq + header->length + (header->flags & kFin);
+    gate->peer_seq = end_of(header);
     CCR_SHARED(gate->is_heard) = 1;
     verdict = kPassAndTell;
   }
@@ -129,6 +134,18 @@ CCR_GATE_FUNCTION enum Verdict pass_arriving(struct Gate* gate, struct Header* h
   header->window =
       window_field(sent, ack + ((__u32)header->window << (gate->peer_scale & 15)), gate->peer_scale);
   return verdict;
+}
+
+// T7. Of a segment of the peer's: whether a successor might lack it.
+CCR_GATE_FUNCTION int is_worth_keeping(const struct Gate* gate, const struct Header* header) {
+  return (header->flags & (kSyn | kAck | kRst)) == kAck && end_of(header) != header->seq &&
+         end_of(header) - CCR_SHARED(gate->ack_limit) - 1 <= kWindowBytes;
+}
+
+// To a successor that expects that number next, which a stranger does not know. The segment must be so young
+// that the numbers cannot have wrapped.
+CCR_GATE_FUNCTION int may_give_back(__u32 end, __u64 age_ns, __u32 expected) {
+  return end - expected - 1 <= kWindowBytes && age_ns <= kLongestKeptNs;
 }
 
 #ifdef __cplusplus

@@ -59,6 +59,9 @@ class Kernel {
 
   virtual void announce() = 0;  // that the address is here
   virtual void answer(const Neighbour& neighbour) = 0;
+  // Asks earlier owners' machines for the last segment that they had of that connection, if it ends after
+  // `expected`. It then arrives like any other. Returns whether one of them is known to live.
+  virtual bool recall(const Tuple& /*tuple*/, uint32_t /*expected*/) { return false; }
   virtual uint64_t random() = 0;  // that a peer cannot guess
 };
 

@@ -283,8 +283,9 @@ void Service::watch() {
   if (commons_.now < commons_.watch_due) return;
   commons_.watch_due = Time::max();
   serve_line(Commons::kToWatch, [](Connection& connection) {
-    const Time due = std::min({connection.follow_input(), connection.follow_output(),
-                               connection.follow_peer(), connection.follow_window()});
+    const Time due =
+        std::min({connection.follow_input(), connection.follow_output(), connection.follow_peer(),
+                  connection.follow_window(), connection.recall_input()});
     if (due != Time::max()) connection.watch_at(due);
   });
   commons_.watch_due = std::max(commons_.watch_due, commons_.now + kWatchInterval);

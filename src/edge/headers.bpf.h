@@ -1,0 +1,98 @@
+// How the packet filter reads and changes a packet's headers.
+#pragma once
+
+#include <linux/bpf.h>
+#include <linux/if_ether.h>
+#include <linux/if_packet.h>
+#include <linux/in.h>
+#include <linux/pkt_cls.h>
+
+#include <bpf/bpf_endian.h>
+#include <bpf/bpf_helpers.h>
+
+#include "protocol/tcp/gate.h"
+
+#define GO_ON TC_ACT_UNSPEC    // to the next filter
+#define SWALLOW TC_ACT_STOLEN  // unlike TC_ACT_SHOT, a socket takes it for sent
+
+enum { kTcpBytes = 20, kIcmpV6 = 58, kSolicitation = 135, kAdvertisement = 136, kNoOperations = 0x01010101 };
+
+struct Packet {
+  __u32 from[4], to[4];
+  __u32 payload_at;
+  __u32 end;      // a short frame is padded, so only its header knows that
+  __u8 protocol;  // 0 for a fragment
+};
+
+struct Tcp {  // in the wire's byte order
+  __u16 from_port, to_port;
+  __u32 seq, ack;
+  __u32 control;  // the header's size, the flags and the window
+};
+
+static __always_inline int is_same(const __u32* a, const __u32* b) {
+  return a[3] == b[3] && a[2] == b[2] && a[1] == b[1] && a[0] == b[0];
+}
+
+static __always_inline int read_ip(struct __sk_buff* skb, struct Packet* packet) {
+  __u32 words[10] = {};  // without CAP_PERFMON, the verifier wants even these to be set
+  const __u8* bytes = (const __u8*)words;
+  if (skb->protocol == bpf_htons(ETH_P_IP) && bpf_skb_load_bytes(skb, ETH_HLEN, words, 20) == 0) {
+    const int is_fragment = (words[1] & bpf_htonl(0x3fff)) != 0;
+    const __u32 size = bpf_ntohl(words[0]) & 0xffff;  // 0 if it is over 64 KiB
+    *packet = (struct Packet){{0, 0, bpf_htonl(0xffff), words[3]},
+                              {0, 0, bpf_htonl(0xffff), words[4]},
+                              ETH_HLEN + (bytes[0] & 15) * 4,
+                              size != 0 ? ETH_HLEN + size : skb->len,
+                              is_fragment ? 0 : bytes[9]};
+    return 1;
+  }
+  if (skb->protocol != bpf_htons(ETH_P_IPV6) || bpf_skb_load_bytes(skb, ETH_HLEN, words, 40) != 0) return 0;
+  const __u32 size = bpf_ntohl(words[1]) >> 16;
+  *packet = (struct Packet){{words[2], words[3], words[4], words[5]},
+                            {words[6], words[7], words[8], words[9]},
+                            ETH_HLEN + 40,
+                            size != 0 ? ETH_HLEN + 40 + size : skb->len,
+                            bytes[6]};
+  return 1;
+}
+
+static __always_inline __u32 header_bytes(const struct Tcp* tcp) {
+  return (bpf_ntohl(tcp->control) >> 28) * 4;
+}
+
+static __always_inline struct Header header_of(const struct Packet* packet, const struct Tcp* tcp) {
+  const __u32 control = bpf_ntohl(tcp->control);
+  const __u32 length = packet->end - packet->payload_at - header_bytes(tcp);
+  return (struct Header){bpf_ntohl(tcp->seq), bpf_ntohl(tcp->ack), length, control, control >> 16};
+}
+
+// Returns whether it failed. The helper knows if the checksum is still to be made by the card.
+static __always_inline int replace(struct __sk_buff* skb, __u32 at, __u32 offset, __u32 old, __u32 new) {
+  return old != new && (bpf_skb_store_bytes(skb, at + offset, &new, 4, 0) != 0 ||
+                        bpf_l4_csum_replace(skb, at + 16, old, new, 4) != 0);
+}
+
+static __always_inline int rewrite(struct __sk_buff* skb, __u32 at, const struct Tcp* tcp,
+                                   const struct Header* header) {
+  const __u32 control = (bpf_ntohl(tcp->control) & 0xff000000) | header->flags << 16 | header->window;
+  return replace(skb, at, 4, tcp->seq, bpf_htonl(header->seq)) ||
+         replace(skb, at, 8, tcp->ack, bpf_htonl(header->ack)) ||
+         replace(skb, at, 12, tcp->control, bpf_htonl(control));
+}
+
+// Replaces the source's address, or else the destination's.
+static __always_inline int translate(struct __sk_buff* skb, __u32 at, int is_source, const __u32* old,
+                                     const __u32* new) {
+  const int is_v4 = skb->protocol == bpf_htons(ETH_P_IP);
+  const __u32 last_word_at = ETH_HLEN + (is_v4 ? (is_source ? 12 : 16) : (is_source ? 20 : 36));
+  int failed = is_v4 && bpf_l3_csum_replace(skb, ETH_HLEN + 10, old[3], new[3], 4) != 0;
+#pragma unroll
+  for (__u32 i = 0; i < 4; ++i) {
+    const __u32 word = new[3 - i];
+    if (is_v4 && i > 0) break;
+    failed |= bpf_skb_store_bytes(skb, last_word_at - 4 * i, &word, 4, 0) != 0 ||
+              bpf_l4_csum_replace(skb, at + 16, old[3 - i], word, 4 | BPF_F_PSEUDO_HDR) != 0;
+  }
+  return failed;
+}
