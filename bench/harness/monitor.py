@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 
 from harness.control import Status
 from harness.scope import Failure, Json
+from harness.time_spent import stages_of
 from harness.usage import MEMORY_FIELDS, Usage
 
 BYTE_COUNTERS = ("dirty", "wire", "witness")
@@ -80,6 +81,7 @@ def workload_figures(samples: Sequence[Sample], name: str) -> Json:
         "encoding_cores": rate("encoding_us") / 1e6,
         "guest_pause_p99_ms": max(row.get("guest_pause_p99_us") or 0 for row in rows) / 1000,
         "hold_p99_ms": max(row.get("hold_p99_us") or 0 for row in rows) / 1000,
+        "stages": stages_of(rows),
         "throttled": sorted({row["throttled"] for row in rows if row.get("throttled")}),
         "states": sorted({row["state"] for row in rows}),
         **{f"{state}_share": share_of_state(samples, name, state) for state in UNSAFE_STATES},

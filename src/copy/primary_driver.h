@@ -73,7 +73,7 @@ class PrimaryDriver final : private Driver {
   void tend_succession(Time now);
   void take_loan();
   Result<> may_renew(protocol::CopyId witness);
-  void watch_waits(const protocol::Primary& primary, Time now);
+  void watch_waits(protocol::Primary& primary, Time now);
   void count_sent(Time now);
 
   peers::Peers& peers_;

@@ -83,13 +83,16 @@ bool PrimaryDriver::has_crashed_lately(Time now) const {
   return last_crash_ && now - *last_crash_ < kCrashIsNewsFor;
 }
 
-void PrimaryDriver::watch_waits(const protocol::Primary& primary, Time now) {
+void PrimaryDriver::watch_waits(protocol::Primary& primary, Time now) {
   const auto consumed = [&streams = primary.streams()](protocol::GatewayId id) -> uint64_t {
     const auto stream = streams.live().find(id);
     if (stream != streams.live().end()) return stream->second.consumed;
     return streams.is_retired(id) ? UINT64_MAX : 0;
   };
   if (tenure_.failover && primary.released() == 0) services_.repair_turns.on_takeover(member_.id, now);
+  for (const protocol::Follower& follower : primary.replicas().followers()) {
+    if (follower.awaited()) tenure_.waits.on_held(follower.member(), follower.held(), now);
+  }
   tenure_.waits.on_progress(primary.log().last().index, primary.released(), consumed, now);
   if (tenure_.states.is_due(now)) tenure_.states.on_state(primary.status(now).state, now);
   if (node_->rests()) tenure_.waits.on_rest(now);

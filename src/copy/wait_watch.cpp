@@ -57,6 +57,20 @@ void WaitWatch::on_input(Gateway& gateway, uint64_t end, uint64_t bytes, Time no
   gateway.unconsumed.back().bytes += bytes;
 }
 
+void WaitWatch::on_held(const protocol::Member& replica, protocol::Index held, Time now) {
+  const auto [found, is_new] = replicas_.try_emplace(replica.id);
+  Replica& known = found->second;
+  if (is_new) known.report = {.role = replica.role, .host = replica.host};
+  known.is_awaited = true;
+  if (held <= known.held) return;
+  for (auto one = std::ranges::upper_bound(held_, known.held, {}, &Held::index);
+       one != held_.end() && one->index <= held; ++one) {
+    known.times.add(now - one->consumed, now, one->bytes);
+    one->held_last_by = replica.id;
+  }
+  known.held = held;
+}
+
 void WaitWatch::on_progress(protocol::Index last, protocol::Index released,
                             const std::function<uint64_t(protocol::GatewayId)>& consumed, Time now) {
   if (std::exchange(last_, last) != last) {
@@ -64,8 +78,14 @@ void WaitWatch::on_progress(protocol::Index last, protocol::Index released,
       if (!gateway.unconsumed.empty()) take_consumed(gateway, consumed(id), now);
     }
   }
+  for (auto one = replicas_.begin(); one != replicas_.end();)
+    one = std::exchange(one->second.is_awaited, false) ? std::next(one) : replicas_.erase(one);
   for (; !held_.empty() && held_.front().index <= released; held_.pop_front()) {
     const Held& held = held_.front();
+    for (auto& [id, replica] : replicas_) {
+      replica.report.bytes += held.bytes;
+      if (id == held.held_last_by) replica.report.last_bytes += held.bytes;
+    }
     for_replicas_.add(now - held.consumed, now, held.bytes);
     if (own_replies_) own_replies_->add(now - held.arrived, now, held.bytes);
     peak_for_replicas_.add(now - held.consumed, now);
@@ -169,6 +189,10 @@ control::WaitReport WaitWatch::report(Time now) {
     report.oldest_us = std::max(report.oldest_us, gateway.waits.oldest_us);
   }
   if (own_replies_) report.reply = quantiles_of(*own_replies_, now);
+  for (auto& [id, replica] : replicas_) {
+    replica.report.time = quantiles_of(replica.times, now);
+    report.acks.push_back(replica.report);
+  }
   const uint64_t here_us = report.guest.p50_us + report.replicas.p50_us;
   report.network_p50_us = report.reply.p50_us - std::min(here_us, report.reply.p50_us);
   for (const Stage stage : control::kStages) {

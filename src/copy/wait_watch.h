@@ -27,6 +27,8 @@ class WaitWatch {
   void on_message(protocol::GatewayId from, const protocol::Message& message, Time now);
   void on_own_input(protocol::GatewayId address, uint64_t end, Time now);  // that stream has come so far
   void on_link_lost(protocol::GatewayId gateway) { gateways_.erase(gateway); }
+  // Before on_progress, for each replica that replies wait for.
+  void on_held(const protocol::Member& replica, protocol::Index held, Time now);
   // `consumed(gateway)` is how much of its input the entries through `last` have consumed.
   void on_progress(protocol::Index last, protocol::Index released,
                    const std::function<uint64_t(protocol::GatewayId)>& consumed, Time now);
@@ -57,6 +59,13 @@ class WaitWatch {
     uint64_t bytes;
     Time arrived;
     Time consumed;
+    protocol::CopyId held_last_by = 0;
+  };
+  struct Replica {
+    control::AckReport report;
+    protocol::Index held = 0;
+    RecentDurations times;
+    bool is_awaited = false;  // on_held has named it since the last on_progress
   };
   struct Spell {  // of long waits at one stage
     uint64_t count = 0;
@@ -82,6 +91,7 @@ class WaitWatch {
   protocol::Index last_ = 0;
   std::map<protocol::GatewayId, Gateway> gateways_;
   std::deque<Held> held_;
+  std::map<protocol::CopyId, Replica> replicas_;
   RecentDurations for_guest_;
   RecentDurations for_replicas_;
   std::optional<RecentDurations> own_replies_;  // at an address, where no gateway times them

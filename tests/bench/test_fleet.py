@@ -48,6 +48,8 @@ def test_a_small_fleet_survives_a_primary(scope, root, binaries, tmp_path):
     for figure in ("p99 ms of servers", "p99 ms of two bare round trips, each server"):
         assert f"{figure}: min " in report
     assert "longest stall in ms min " in report
+    for stage in ("order to reply", "read to entry", "standby", "home witness", "far witness"):
+        assert re.search(rf"^ +{stage} +[\d.]+ / [\d.]+ / [\d.]+ ", report, re.MULTILINE)
     one_rack = run([*fleet, "report", layout, tmp_path, "--phase=kill:2:6", "--rack=r1"])
     assert "every answer of 2 workloads" in one_rack and "r0=" not in one_rack and "r1=" in one_rack
     assert "book0-r0" not in (tmp_path / "r1-gateway0.log").read_text()

@@ -67,6 +67,39 @@ class Waiting : public testing::Test {
   std::vector<std::string> events;
 };
 
+TEST_F(Waiting, TimesEachReplicaAndCountsTheLast) {
+  const protocol::Member standby{.id = 1, .role = protocol::Role::kStandby, .host = "a"};
+  const protocol::Member witness{.id = 2, .role = protocol::Role::kWitness, .host = "b"};
+  const auto commit = [&](size_t bytes, const protocol::Member& first, const protocol::Member& second) {
+    const auto hold = [&](protocol::Index by_first, protocol::Index by_second) {
+      watch.on_held(first, by_first, now);
+      watch.on_held(second, by_second, now);
+    };
+    send_input(bytes);
+    hold(last, last);
+    consume();
+    now += 1ms;
+    hold(last, last - 1);
+    progress();
+    now += 7ms;
+    hold(last, last);
+    release();
+  };
+  commit(300, standby, witness);
+  commit(100, witness, standby);
+
+  const std::vector<control::AckReport> acks = watch.report(now).acks;
+  ASSERT_EQ(acks.size(), 2);
+  EXPECT_EQ(std::tie(acks[0].host, acks[0].bytes, acks[0].last_bytes), std::tuple("a", 400, 100));
+  EXPECT_EQ(std::tie(acks[1].host, acks[1].bytes, acks[1].last_bytes), std::tuple("b", 400, 300));
+  EXPECT_NEAR(acks[0].time.p50_us, 1000, 125);
+  EXPECT_NEAR(acks[1].time.p50_us, 8000, 1000);
+
+  watch.on_held(standby, last, now);
+  progress();
+  EXPECT_THAT(watch.report(now).acks, ElementsAre(testing::Field(&control::AckReport::host, "a")));
+}
+
 TEST_F(Waiting, IsSplitByStage) {
   round_trip(300us, 700us);
   hear({.p50_us = 1500, .p99_us = 2000});

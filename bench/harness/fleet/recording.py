@@ -20,6 +20,7 @@ STATUS_INTERVAL = 0.5
 NAP_SECONDS = 0.02
 STATUS_FIELDS = ("state", "reason", "term", *ROLES, "witnesses", "notaries")
 COUNTER_FIELDS = "state term epoch dirty_bytes wire_bytes unprotected_us holding_us lag_count".split()
+WAIT_FIELDS = ("primary", "waits")
 
 
 def save(path: Path, content: Json) -> None:
@@ -64,11 +65,16 @@ def machine_counters(interface: str) -> Json:
     user, nice, system, _idle, _iowait, irq, softirq, steal = ticks
     statistics = Path("/sys/class/net") / interface / "statistics"
     kib = dict(re.findall(r"^(\w+):\s+(\d+)", Path("/proc/meminfo").read_text(), re.MULTILINE))
+    disks = [(one.parent / "stat").read_text().split() for one in Path("/sys/block").glob("*/device")]
     return {
         "unix": time.time(),
         "cpu_seconds": (user + nice + system + irq + softirq) / os.sysconf("SC_CLK_TCK"),
+        "user_seconds": (user + nice) / os.sysconf("SC_CLK_TCK"),
         "stolen_seconds": steal / os.sysconf("SC_CLK_TCK"),
         "received_bytes": int((statistics / "rx_bytes").read_text()),
+        "sent_bytes": int((statistics / "tx_bytes").read_text()),
+        "written_bytes": 512 * sum(int(disk[6]) for disk in disks),
+        "disk_seconds": sum(int(disk[9]) for disk in disks) / 1000,
         "received_packets": int((statistics / "rx_packets").read_text()),
         "used_bytes": 1024 * (int(kib["MemTotal"]) - int(kib["MemAvailable"])),
     }
@@ -110,7 +116,7 @@ def watch_status(control: Control, until_unix: float) -> Json:
                 fields = pick(row, STATUS_FIELDS)
                 if not changes or changes[-1][1] != fields:
                     changes.append((now, fields))
-            rows = {name: pick(row, COUNTER_FIELDS) for name, row in status.items()}
+            rows = {name: pick(row, [*COUNTER_FIELDS, *WAIT_FIELDS]) for name, row in status.items()}
             kept["counters"].append(((began + now) / 2, rows))
         time.sleep(max(0.1, began + STATUS_INTERVAL - time.time()))
     return kept

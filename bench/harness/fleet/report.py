@@ -8,14 +8,18 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 
+from harness import time_spent
 from harness.control import ROLES
 from harness.fleet.layout import Layout
 from harness.load import Buckets, merged_quantiles, slices_between
 from harness.monitor import LEAST_PROTECTED_PERCENT, UNSAFE_STATES, Sample, share_of_state
+from harness.report import table
 from harness.scope import Json
 
 Change = tuple[float, Json]  # when `ccr status` first showed a row
 REASONS_SHOWN = 4
+SLOWEST_SHOWN = 3
+STRAINS = ("cores", "cores stolen", "longest stall in ms", "disks busy")
 
 
 @dataclass(frozen=True)
@@ -98,7 +102,13 @@ class Run:
         lines = self._latency(phase) + self._round_trips(phase) + self._machines(phase)
         if self.watch:
             lines += self._rates(phase) + self._reasons(phase) + self._waits(phase)
+            lines += self._stages(phase)
+        lines += self._slowest(phase)
         return [f"{phase.name}, from {phase.begin:g} s to {phase.end:g} s", *("  " + line for line in lines)]
+
+    def describe_bursts(self, bursts: Sequence[float]) -> str:
+        waits = (time_spent.longest_wait_in_bursts(book["series"], bursts) for book in self.books.values())
+        return f"longest wait in a burst, in ms, by server: half / 90% / last {time_spent.half_most_last(waits)}"
 
     def describe_servers(self) -> list[str]:
         """The spread of each server's own figures."""
@@ -153,29 +163,60 @@ class Run:
     def _between(self, phase: Phase, unix: float) -> bool:
         return phase.begin <= unix - self.start_unix <= phase.end
 
+    def _machine_figures(self, machine: Json, phase: Phase) -> dict[str, float]:
+        samples = [sample for sample in machine["samples"] if self._between(phase, sample["unix"])]
+        if len(samples) < 2:
+            return {}
+        seconds = samples[-1]["unix"] - samples[0]["unix"]
+        rate = {key: (samples[-1][key] - samples[0][key]) / seconds for key in samples[0]}
+        return {
+            "cores": rate["cpu_seconds"],
+            "cores in user space": rate["user_seconds"],
+            "cores stolen": rate["stolen_seconds"],
+            "longest stall in ms": max(sample["stall_ms"] for sample in samples[1:]),
+            "Gbit/s in": rate["received_bytes"] * 8e-9,
+            "Gbit/s out": rate["sent_bytes"] * 8e-9,
+            "kpackets/s in": rate["received_packets"] / 1000,
+            "MB/s to disk": rate["written_bytes"] / 1e6,
+            "disks busy": rate["disk_seconds"],
+            "GiB": samples[-1]["used_bytes"] / 2**30,
+        }
+
     def _machines(self, phase: Phase) -> list[str]:
         kinds = {daemon.address: daemon.kind for daemon in self.layout.daemons}
-        figures: dict[tuple[str, int], list[tuple[float, ...]]] = defaultdict(list)
+        groups: dict[tuple[str, int], list[dict[str, float]]] = defaultdict(list)
         for machine in self.machines:
-            samples = [sample for sample in machine["samples"] if self._between(phase, sample["unix"])]
-            if len(samples) > 1:
-                grown = {key: samples[-1][key] - samples[0][key] for key in samples[0]}
-                figures[kinds.get(machine["address"], "client"), machine["cores"]].append(
-                    (
-                        grown["cpu_seconds"] / grown["unix"],
-                        grown["stolen_seconds"] / grown["unix"],
-                        max(sample["stall_ms"] for sample in samples[1:]),
-                        grown["received_bytes"] * 8e-9 / grown["unix"],
-                        grown["received_packets"] / 1000 / grown["unix"],
-                        samples[-1]["used_bytes"] / 2**30,
-                    )
-                )
-        units = ("cores", "cores stolen", "longest stall in ms", "Gbit/s in", "kpackets/s in", "GiB")
+            if figures := self._machine_figures(machine, phase):
+                groups[kinds.get(machine["address"], "client"), machine["cores"]].append(figures)
         return [
             f"{len(rows)} {kind} machines of {cores} cores: "
-            + "; ".join(f"{unit} {spread(column)}" for unit, column in zip(units, zip(*rows)))
-            for (kind, cores), rows in sorted(figures.items())
+            + "; ".join(f"{unit} {spread(row[unit] for row in rows)}" for unit in rows[0])
+            for (kind, cores), rows in sorted(groups.items())
         ]
+
+    def _server(self, name: str, phase: Phase) -> Json:
+        rows = [sample.status[name] for sample in self._counters(phase)]
+        own = self.books[name]["second_histograms"][int(phase.begin):int(phase.end)]
+        return {"latency": merged_quantiles(own), "stages": time_spent.stages_of(rows)}
+
+    def _stages(self, phase: Phase) -> list[str]:
+        rows = time_spent.stage_rows(self._server(name, phase) for name in self.books)
+        return [line for line in table(time_spent.HEADER, rows) if line]
+
+    def _slowest(self, phase: Phase) -> list[str]:
+        """The servers with the highest p99, with their stages and the machines on their replies' way."""
+        machines = {machine["address"]: self._machine_figures(machine, phase) for machine in self.machines}
+        servers = {book: self._server(book.name, phase) for book in self.layout.books if book.name in self.books}
+        lines = []
+        for book in sorted(servers, key=lambda one: -servers[one]["latency"]["p99_ms"])[:SLOWEST_SHOWN]:
+            stages = (f"{label.strip()} {one['p99_ms']:g}" for label, one in servers[book]["stages"].items())
+            lines.append(f"{book.name}: p99 ms {servers[book]['latency']['p99_ms']:g}; {', '.join(stages)}")
+            places = {"primary": book.primary, "witness": book.witness}
+            addresses = {role: self.layout.address_of(host) for role, host in places.items()}
+            for role, address in {**addresses, "client": book.client}.items():
+                if figures := machines.get(address):
+                    lines.append(f"  its {role}: " + ", ".join(f"{figures[key]:.3g} {key}" for key in STRAINS))
+        return lines
 
     def _rates(self, phase: Phase) -> list[str]:
         took = spread(seconds for unix, seconds in self.watch["status_seconds"] if self._between(phase, unix))
