@@ -3,6 +3,7 @@
 import statistics
 from collections.abc import Iterator, Sequence
 
+from harness import time_spent
 from harness.load import QUANTILES
 from harness.scope import Json
 
@@ -231,6 +232,8 @@ def report_lines(results: Json) -> Iterator[str]:
     yield from role_table(results)
     if results["matchers"]:
         yield from latency_table(results)
+    if results["matchers"] and replicated:
+        yield from table(time_spent.HEADER, time_spent.stage_rows(results["matchers"].values()))
     if results.get("failovers"):
         yield from failover_table(results)
     yield ""

@@ -84,8 +84,8 @@ struct LongWait {
 struct AckReport {
   protocol::Role role = protocol::Role::kStandby;
   std::string host;
-  Quantiles time;            // from an entry's making until that replica is known to hold it
-  uint64_t bytes = 0;        // of input that was released while replies waited for it
+  Quantiles time;           // from an entry's making until that replica is known to hold it
+  uint64_t bytes = 0;       // of input that was released while replies waited for it
   uint64_t last_bytes = 0;  // of those, for which it was the last of the replicas
 };
 
@@ -99,7 +99,7 @@ struct WaitReport {
   uint64_t oldest_us = 0;            // of the input that waits now
   std::vector<LongWait> long_waits;  // of over a second
   std::map<std::string, uint64_t> long_wait_counts;  // spells of those by stage, since this primary started
-  std::vector<AckReport> acks;  // of the replicas that replies wait for
+  std::vector<AckReport> acks;                       // of the replicas that replies wait for
 };
 
 struct PrimaryReport {

@@ -40,9 +40,12 @@ void add_waits(metrics::Page& page, const std::string& workload, const control::
         stage);
   }
   for (const control::AckReport& ack : waits.acks) {
-    const metrics::Labels labels{{"workload", workload}, {"replica", ack.host}, {"role", std::string(name_of(ack.role))}};
-    page.add("primary_ack_p50_seconds", "How long that replica lately took to acknowledge", ack.time.p50_us / 1e6, labels);
-    page.add("primary_ack_p99_seconds", "How long its slowest recent acknowledgements took", ack.time.p99_us / 1e6, labels);
+    const metrics::Labels labels{
+        {"workload", workload}, {"replica", ack.host}, {"role", std::string(name_of(ack.role))}};
+    page.add("primary_ack_p50_seconds", "How long that replica lately took to acknowledge",
+             ack.time.p50_us / 1e6, labels);
+    page.add("primary_ack_p99_seconds", "How long its slowest recent acknowledgements took",
+             ack.time.p99_us / 1e6, labels);
   }
   for (const auto& [stage, count] : waits.long_wait_counts) {
     const auto wait = std::ranges::find(waits.long_waits, stage, &control::LongWait::stage);

@@ -108,7 +108,7 @@ class Run:
 
     def describe_bursts(self, bursts: Sequence[float]) -> str:
         waits = (time_spent.longest_wait_in_bursts(book["series"], bursts) for book in self.books.values())
-        return f"longest wait in a burst, in ms, by server: half / 90% / last {time_spent.half_most_last(waits)}"
+        return f"longest wait in a burst, {time_spent.HEADER[0]}: {time_spent.half_most_last(waits)}"
 
     def describe_servers(self) -> list[str]:
         """The spread of each server's own figures."""
@@ -206,16 +206,19 @@ class Run:
     def _slowest(self, phase: Phase) -> list[str]:
         """The servers with the highest p99, with their stages and the machines on their replies' way."""
         machines = {machine["address"]: self._machine_figures(machine, phase) for machine in self.machines}
-        servers = {book: self._server(book.name, phase) for book in self.layout.books if book.name in self.books}
+        books = [book for book in self.layout.books if book.name in self.books]
+        servers = {book: self._server(book.name, phase) for book in books}
+        p99_ms = {book: float(servers[book]["latency"]["p99_ms"]) for book in books}
         lines = []
-        for book in sorted(servers, key=lambda one: -servers[one]["latency"]["p99_ms"])[:SLOWEST_SHOWN]:
+        for book in sorted(books, key=lambda one: -p99_ms[one])[:SLOWEST_SHOWN]:
             stages = (f"{label.strip()} {one['p99_ms']:g}" for label, one in servers[book]["stages"].items())
-            lines.append(f"{book.name}: p99 ms {servers[book]['latency']['p99_ms']:g}; {', '.join(stages)}")
+            lines.append(f"{book.name}: p99 ms {p99_ms[book]:g}; {', '.join(stages)}")
             places = {"primary": book.primary, "witness": book.witness}
             addresses = {role: self.layout.address_of(host) for role, host in places.items()}
             for role, address in {**addresses, "client": book.client}.items():
                 if figures := machines.get(address):
-                    lines.append(f"  its {role}: " + ", ".join(f"{figures[key]:.3g} {key}" for key in STRAINS))
+                    strains = (f"{figures[key]:.3g} {key}" for key in STRAINS)
+                    lines.append(f"  its {role}: {', '.join(strains)}")
         return lines
 
     def _rates(self, phase: Phase) -> list[str]:
