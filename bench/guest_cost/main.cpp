@@ -97,7 +97,7 @@ class Bench {
     delta_.clear();
     replies_.clear();
     CCR_TRY(
-        encoder_.encode(chunk.delta, UINT32_MAX, effort_, delta_, codec::Checks::kSent, codec::Form::kFlat));
+        encoder_.encode(chunk.delta, UINT32_MAX, effort_, delta_, codec::Checks::kSent, codec::Form::kSplit));
     codec::encode_replies({&chunk.output, 1}, delta_, effort_, replies_);
     totals_.encoding += Clock::now() - began;
     totals_.raw_bytes += chunk.delta.size();

@@ -9,6 +9,7 @@
 #include "codec/line_guesser.h"
 #include "codec/moves.h"
 #include "codec/pages.h"
+#include "codec/split_lines.h"
 #include "codec/stream.h"
 
 namespace ccr::codec {
@@ -23,6 +24,19 @@ constexpr size_t kMaxChanges = kMaxRawDeltaSize / sizeof(RawHeader);
 
 ByteView take_moves(Reader& payload) { return payload.raw(payload.fixed<uint8_t>() * sizeof(Move)); }
 
+// It is a stream that is always stored.
+ByteView take_split_lines(Reader& reader) {
+  const uint64_t header = reader.varint();
+  return reader.raw(header % 2 == 0 ? header / 2 : UINT64_MAX);
+}
+
+// Leaves the reader after the patches' streams, and returns the version.
+uint8_t skip_patches(Reader& reader) {
+  const auto version = reader.fixed<uint8_t>();
+  for (size_t stream = 0; stream < kPatchStreams; ++stream) skip_stream(reader);
+  return version;
+}
+
 }  // namespace
 
 class Decoder::State {
@@ -35,15 +49,19 @@ class Decoder::State {
     if (encoded.empty()) return changes_;
     Reader reader(encoded);
     const auto version = reader.fixed<uint8_t>();
-    if (version != kDeltaVersion && version != kFlatDeltaVersion)
+    if (version < kDeltaVersion || version > kSplitDeltaVersion)
       return fail("a delta has the unknown version {:#x}", version);
     const std::array streams{&places_, &steps_, &masks_, &values_};
     for (size_t index = 0; index < streams.size(); ++index) {
       *streams[index] = Reader(CCR_TRY(read_stream(reader, kMaxRawDeltaSize, scratch_[index])));
     }
-    CCR_TRY(read_changes(page_count, version == kFlatDeltaVersion, form));
+    split_.clear();
+    if (version == kSplitDeltaVersion && !split_.read(take_split_lines(reader)))
+      return fail("a delta's lines are malformed");
+    CCR_TRY(read_changes(page_count, version, form));
     if (fills_pages) CCR_TRY(find_whole_pages(reader));
-    if ((fills_pages && !reader.finished()) || !std::ranges::all_of(streams, &Reader::finished)) {
+    if ((fills_pages && !reader.finished()) || !split_.is_finished() ||
+        !std::ranges::all_of(streams, &Reader::finished)) {
       return fail("the streams of a delta disagree in size");
     }
     return changes_;
@@ -71,18 +89,20 @@ class Decoder::State {
     return {};
   }
 
-  Result<> read_changes(PageNumber page_count, bool may_have_lines, Form form) {
+  Result<> read_changes(PageNumber page_count, uint8_t version, Form form) {
     uint64_t page = 0;
     guesser_ = {};
     while (steps_.remaining() > 0) {
-      if (changes_.size() >= kMaxChanges || free_ > arena_.get() + kMaxRawDeltaSize) {
-        return fail("a delta expands past the limit");
-      }
+      if (is_full()) return fail("a delta expands past the limit");
       page += unzigzag(places_.varint());
       if (page >= page_count) return fail("a delta names page {} of {}", page, page_count);
       const auto step = steps_.fixed<Step>();
-      if ((step == Step::kLines || step == Step::kCodedLines) && may_have_lines) {
+      if ((step == Step::kLines || step == Step::kCodedLines) && version == kFlatDeltaVersion) {
         if (!read_lines(step, page_count, form)) return fail("a delta has a bad record of lines");
+        continue;
+      }
+      if (step == Step::kSplitLines) {
+        if (!read_split_lines(page_count, form)) return fail("a delta has bad lines");
         continue;
       }
       Change& change = changes_.emplace_back(Change{Change::Kind::kPatch, static_cast<PageNumber>(page), 1});
@@ -92,6 +112,8 @@ class Decoder::State {
     }
     return {};
   }
+
+  bool is_full() const { return changes_.size() >= kMaxChanges || free_ > arena_.get() + kMaxRawDeltaSize; }
 
   ByteView decode_heads(size_t count) {
     const ByteView coded = masks_.raw(count * sizeof(CodedHead));
@@ -108,10 +130,28 @@ class Decoder::State {
     Lines lines{{reinterpret_cast<const LineHead*>(heads.data()), count}, {}};
     lines.words = values_.raw(size_of_words(simd_, lines.heads, page_count).value_or(SIZE_MAX));
     if (!values_.ok()) return false;
+    add_lines(lines, form);
+    return true;
+  }
+
+  bool read_split_lines(PageNumber page_count, Form form) {
+    for (const auto take : {&SplitLinesReader::take_partial, &SplitLinesReader::take_full}) {
+      for (uint64_t left = places_.varint(); left > 0;) {
+        const Lines lines = (split_.*take)(std::min(left, kLinesPerRecord), page_count);
+        if (lines.heads.empty() || is_full()) return false;
+        add_lines(lines, form);
+        left -= lines.heads.size();
+      }
+    }
+    return true;
+  }
+
+  void add_lines(Lines lines, Form form) {
     if (form == Form::kFlat) {
-      uint8_t* const end = store(store_bytes(store_bytes(free_, lines.words), heads), count);
-      changes_.push_back({Change::Kind::kLines, 0, 0, {std::exchange(free_, end), end}});
-      return true;
+      const ByteView heads(reinterpret_cast<const uint8_t*>(lines.heads.data()), lines.heads.size_bytes());
+      uint8_t* const end = store(store_bytes(store_bytes(free_, lines.words), heads),
+                                 static_cast<uint8_t>(lines.heads.size()));
+      return changes_.push_back({Change::Kind::kLines, 0, 0, {std::exchange(free_, end), end}});
     }
     while (!lines.heads.empty()) {
       const PageNumber page = lines.heads.front().page();
@@ -119,7 +159,6 @@ class Decoder::State {
       uint8_t* const end = patch + take_patch(lines, patch);
       changes_.push_back({Change::Kind::kPatch, page, 1, {std::exchange(free_, end), end}});
     }
-    return true;
   }
 
   bool read_change(Step step, Change& change, PageNumber page_count) {
@@ -194,6 +233,7 @@ class Decoder::State {
   std::vector<uint8_t*> whole_pages_;
   std::vector<Move> moves_;
   LineGuesser guesser_;
+  SplitLinesReader split_{simd_};
   std::array<LineHead, kLinesPerRecord> heads_;
   std::array<uint8_t, kPageSize> before_;
 };
@@ -236,9 +276,15 @@ Result<> Decoder::apply(const Change& change, uint8_t* page) {
 
 size_t whole_page_bytes(ByteView encoded) {
   Reader reader(encoded);
-  reader.raw(sizeof kDeltaVersion);
-  for (size_t stream = 0; stream < kPatchStreams; ++stream) skip_stream(reader);
+  if (skip_patches(reader) == kSplitDeltaVersion) take_split_lines(reader);
   return reader.remaining();
+}
+
+std::optional<ByteView> split_lines_of(ByteView encoded) {
+  if (encoded.empty() || encoded[0] != kSplitDeltaVersion) return std::nullopt;
+  Reader reader(encoded);
+  skip_patches(reader);
+  return take_split_lines(reader);
 }
 
 Result<ByteView> values_of(ByteView encoded, size_t max_size, Bytes& scratch) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string_view>
 
 #include "base/error.h"
@@ -28,6 +29,7 @@ enum class Form : uint8_t {
   kPaged,   // all that a host of 0.4.0 can read
   kPacked,  // pages of records may also go as packed fields
   kFlat,    // and records of lines go as they are, and not as patches
+  kSplit,   // and with no effort, as in split_lines.h, which a host of 0.5.0 cannot read
 };
 
 // By its text, which is all that a replica tells its primary.
@@ -90,6 +92,9 @@ size_t whole_page_bytes(ByteView encoded);
 
 // The new bytes of its patches and lines, which replies quote. They lie in `encoded` or in `scratch`.
 Result<ByteView> values_of(ByteView encoded, size_t max_size, Bytes& scratch);
+
+// The stream that split_lines.h reads, if the delta is of that version. Empty if it is cut short.
+std::optional<ByteView> split_lines_of(ByteView encoded);
 
 // Starts loading the lines of `page` that applying `change` will touch.
 void prefetch(const Change& change, const uint8_t* page);

@@ -10,6 +10,7 @@
 #include "codec/line_guesser.h"
 #include "codec/moves.h"
 #include "codec/pages.h"
+#include "codec/split_lines.h"
 #include "codec/stream.h"
 
 namespace ccr::codec {
@@ -46,6 +47,8 @@ class Streams {
   void clear() {
     for (Bytes* stream : {&places_, &steps_, &masks_, &values_}) stream->clear();
     pages_.clear();
+    split_.clear();
+    split_before_ = {};
     last_page_ = 0;
     version_ = kDeltaVersion;
   }
@@ -78,6 +81,21 @@ class Streams {
     std::ranges::transform(lines.heads, coded.begin(), [this](LineHead head) { return guesser_.code(head); });
     append(masks_, {reinterpret_cast<const uint8_t*>(coded.data()), lines.heads.size() * sizeof(CodedHead)});
     append(values_, lines.words);
+  }
+
+  bool add_split_lines(const Lines& lines, PageNumber page_count) {
+    version_ = kSplitDeltaVersion;
+    return split_.add(lines, page_count);
+  }
+
+  // All since the last call make one change.
+  void end_split_lines() {
+    const LineCounts now = split_.counts(), before = std::exchange(split_before_, now);
+    if (now.partial == before.partial && now.full == before.full) return;
+    begin_change(last_page_);
+    add_step(Step::kSplitLines);
+    Writer(places_).varint(now.partial - before.partial);
+    Writer(places_).varint(now.full - before.full);
   }
 
   void add_moves(std::span<const Move> moves, bool lines_follow) {
@@ -113,12 +131,13 @@ class Streams {
     };
     const bool has_records = std::ranges::any_of(pages_, [](WholePage page) { return page.stride != 0; });
     const bool is_new = (packing.may_use_fields && has_records) || (packing.may_use_steps && !pages_.empty());
-    out.push_back(is_new ? kFlatDeltaVersion : version_);
+    out.push_back(std::max(version_, is_new ? kFlatDeltaVersion : kDeltaVersion));
     write_stream(places_, unless_stored(Search::kFrequencies), out);
     write_stream(steps_, unless_stored(Search::kFrequencies), out);
-    const bool packs_words = effort == Effort::kNone && version_ == kFlatDeltaVersion;
+    const bool packs_words = effort == Effort::kNone && version_ != kDeltaVersion;
     for (const Bytes* stream : {&masks_, &values_})
       write_stream(*stream, packs_words ? Search::kWords : unless_stored(Search::kRepeats), out);
+    if (version_ == kSplitDeltaVersion) split_.write(out);
     page_writer_.write(pages_, packing, out);
   }
 
@@ -139,6 +158,8 @@ class Streams {
   PageNumber last_page_ = 0;
   uint8_t version_ = kDeltaVersion;  // until it has lines
   LineGuesser guesser_;
+  SplitLinesWriter split_{this_cpus_simd()};
+  LineCounts split_before_;  // in earlier changes
 };
 
 }  // namespace
@@ -153,16 +174,20 @@ class Encoder::State {
       std::erase_if(records_, [](const Record& record) { return record.kind == RawKind::kCheck; });
     if (records_.empty()) return {};
     packing_ = choose_packing(effort, form, std::ranges::count_if(records_, is_dense));
-    form_ = form;
+    form_ = effort == Effort::kNone ? form : std::min(form, Form::kFlat);
     layout_ = {};
     sweep_next_.reset();
     guests_sweep_ = {};
     streams_.clear();
     for (const Record& record : records_) {
-      if (!is_lines(record)) streams_.begin_change(record.page);
+      if (!is_lines(record)) {
+        streams_.end_split_lines();
+        streams_.begin_change(record.page);
+      }
       if (!add_record(record, page_count))
         return fail("a raw delta has a bad record for page {}", record.page);
     }
+    streams_.end_split_lines();
     streams_.write(effort, packing_, out);
     return {};
   }
@@ -214,8 +239,10 @@ class Encoder::State {
   }
 
   bool add_lines(ByteView body, PageNumber page_count) {
-    lines_.assign(body.begin(), body.end());  // what is checked must be what is used
-    Lines lines = Lines::of(lines_);
+    if (body.size() > kMaxLinesRecord) return false;
+    // What is checked must be what is used.
+    Lines lines = Lines::of({lines_.data(), store_bytes(lines_.data(), body)});
+    if (form_ == Form::kSplit) return streams_.add_split_lines(lines, page_count);
     if (size_of_words(simd_, lines.heads, page_count) != lines.words.size()) return false;
     if (form_ == Form::kFlat) {
       streams_.add_lines(lines);
@@ -292,7 +319,7 @@ class Encoder::State {
   std::vector<Record> records_;
   Streams streams_;
   std::vector<Move> moves_;
-  Bytes lines_;
+  std::array<uint8_t, kMaxLinesRecord + kLineSize> lines_{};
   std::array<uint8_t, kPageSize> moved_;
   std::array<uint8_t, kPatchRoom> patch_;
 };

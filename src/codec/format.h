@@ -6,7 +6,8 @@
 namespace ccr::codec {
 
 // A raw delta is a list of records, each a RawHeader and then `size` bytes. They take effect in order,
-// and have 512 KiB at most.
+// and have 512 KiB at most. Records of lines that follow each other are all of one moment, so a host may
+// change the order of their lines.
 enum class RawKind : uint16_t {
   kPatch = 1,  // see patch.h; if at most 192 bytes changed, or only some lines were saved
   kDense,      // the old page, then the new one
@@ -27,7 +28,8 @@ struct RawHeader {
 };
 
 inline constexpr uint8_t kDeltaVersion = 0xd1;
-inline constexpr uint8_t kFlatDeltaVersion = 0xd2;  // may have lines or fields, which 0.4.0 does not know
+inline constexpr uint8_t kFlatDeltaVersion = 0xd2;   // may have lines or fields, which 0.4.0 does not know
+inline constexpr uint8_t kSplitDeltaVersion = 0xd3;  // has its lines as in split_lines.h, unknown to 0.5.0
 
 // An encoded delta has one step for each change that is not a patch, and one for each line of a patch.
 enum class Step : uint8_t {
@@ -40,6 +42,7 @@ enum class Step : uint8_t {
   kCheck,
   kLines,  // with its heads as they are; only read
   kCodedLines,
+  kSplitLines,
 };
 
 }  // namespace ccr::codec

@@ -2,7 +2,8 @@
 //
 // `differing` gives a bit for each byte, `gather` packs the bytes of a mask, and `scatter` undoes that. The
 // same three for words take 4 bytes for each bit. A gather may write a whole line's worth, and a scatter
-// reads no more than it needs. `run` compiles a loop over them for its instruction set.
+// reads no more than it needs. Those for half a line give a bit for each of 32 bytes. `run` compiles a loop
+// over them for its instruction set.
 #pragma once
 
 #include <immintrin.h>
@@ -15,7 +16,32 @@
 
 namespace ccr::codec::isa {
 
+// A signed byte below this ends a field of text: controls, the space, quotes, commas and the like.
+inline constexpr int8_t kFirstInField = '.';
+
 struct Portable {
+  static constexpr size_t kHalf = kLineSize / 2;
+
+  static uint32_t bits_of_half(auto holds) {
+    uint32_t bits = 0;
+    for (size_t at = 0; at < kHalf; ++at) bits |= uint32_t{holds(at)} << at;
+    return bits;
+  }
+  static uint32_t equal_half(const uint8_t* before, const uint8_t* after) {
+    return bits_of_half([=](size_t at) { return before[at] == after[at]; });
+  }
+  static uint32_t separators_of_half(const uint8_t* half) {
+    return bits_of_half([=](size_t at) { return static_cast<int8_t>(half[at]) < kFirstInField; });
+  }
+  static uint32_t text_of_half(const uint8_t* half) {
+    return bits_of_half([=](size_t at) {
+      return (half[at] >= ' ' && half[at] < 0x80) || half[at] == 1 || half[at] == '\n' || half[at] == '\r';
+    });
+  }
+  // If `to` is within the bytes at `from`, only those before it are sure to arrive.
+  static void copy_half(const uint8_t* from, uint8_t* to) { std::memmove(to, from, kHalf); }
+  static void copy_line(const uint8_t* from, uint8_t* to) { std::memmove(to, from, kLineSize); }
+
   static uint64_t differing(const uint8_t* before, const uint8_t* after) {
     uint64_t mask = 0;
     for (size_t at = 0; at < kLineSize; at += 8) {
@@ -70,7 +96,24 @@ inline constexpr auto kWordOrders = [] {
 }();
 
 struct Avx2 : Portable {
-  static constexpr size_t kHalf = kLineSize / 2;
+  using Half = int8_t __attribute__((vector_size(kHalf), aligned(1), may_alias));
+
+  CCR_AVX2 static uint32_t separators_of_half(const uint8_t* half) {
+    const auto bytes = __m256i(*reinterpret_cast<const Half*>(half));
+    return _mm256_movemask_epi8(_mm256_subs_epi8(bytes, _mm256_set1_epi8(kFirstInField)));
+  }
+  CCR_AVX2 static uint32_t text_of_half(const uint8_t* half) {
+    const Half bytes = *reinterpret_cast<const Half*>(half);
+    return _mm256_movemask_epi8(__m256i((bytes >= ' ') | (bytes == 1) | (bytes == '\n') | (bytes == '\r')));
+  }
+  CCR_AVX2 static void copy_half(const uint8_t* from, uint8_t* to) {
+    const Half bytes = *reinterpret_cast<const Half*>(from);
+    *reinterpret_cast<Half*>(to) = bytes;
+  }
+  CCR_AVX2 static void copy_line(const uint8_t* from, uint8_t* to) {
+    copy_half(from, to);
+    copy_half(from + kHalf, to + kHalf);
+  }
 
   CCR_AVX2 static uint32_t equal_half(const uint8_t* before, const uint8_t* after) {
     return _mm256_movemask_epi8(
@@ -126,7 +169,7 @@ struct Avx2 : Portable {
   }
 };
 
-struct Avx512 {
+struct Avx512 : Avx2 {
   CCR_AVX512 static uint64_t differing(const uint8_t* before, const uint8_t* after) {
     return _mm512_cmpneq_epi8_mask(_mm512_loadu_si512(before), _mm512_loadu_si512(after));
   }

@@ -3,6 +3,8 @@
 #include "base/event.h"
 #include "codec/isa.h"
 #include "codec/quotes.h"
+#include "codec/split_lines.h"
+#include "codec/split_replies.h"
 #include "codec/stream.h"
 
 namespace ccr::codec {
@@ -117,15 +119,23 @@ ByteView read_masked(Reader& literals, size_t size, Recent& recent) {
   return literals.ok() ? ByteView(recent).first(size) : ByteView();
 }
 
+// Null unless the delta has split lines, and is sound.
+const Pieces* full_lines_in(ByteView delta) {
+  const std::optional<ByteView> section = split_lines_of(delta);
+  return section ? full_lines_of(*section) : nullptr;
+}
+
 }  // namespace
 
 void encode_replies(std::span<const ByteView> pieces, ByteView delta, Effort effort, Bytes& out) {
+  if (const Pieces* lines = full_lines_in(delta)) return encode_split_replies(pieces, *lines, out);
   thread_local ReplyWriter writer;
   writer.write(pieces, delta, effort, out);
 }
 
 Result<Bytes> decode_replies(ByteView coded, ByteView delta, size_t size) {
   if (size > kMaxRepliesSize) return fail("{} bytes of replies are over the limit", size);
+  if (const Pieces* lines = full_lines_in(delta)) return decode_split_replies(coded, *lines, size);
   Reader reader(coded);
   std::array<Bytes, 3> scratch;
   Reader plan(CCR_TRY(read_stream(reader, kMaxStreamSize, scratch[0])));

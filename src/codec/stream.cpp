@@ -93,11 +93,6 @@ bool append_frame(ByteView bytes, const Tuning& tuning, Bytes& out) {
   return frame.pos < bytes.size();
 }
 
-Simd this_cpus_simd() {
-  static const Simd simd = best_simd();
-  return simd;
-}
-
 // Returns whether that saves enough to be worth unpacking.
 bool append_words(ByteView bytes, Bytes& out) {
   out.push_back(kWordsMagic);
@@ -117,6 +112,11 @@ std::optional<ByteView> take_words(Reader& reader) {
 }
 
 }  // namespace
+
+Simd this_cpus_simd() {
+  static const Simd simd = best_simd();
+  return simd;
+}
 
 void write_stream(ByteView bytes, Search search, Bytes& out) {
   const Tuning& tuning = tuning_for(search);

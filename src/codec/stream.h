@@ -4,8 +4,11 @@
 
 #include "base/error.h"
 #include "base/wire.h"
+#include "codec/diff.h"
 
 namespace ccr::codec {
+
+Simd this_cpus_simd();  // best_simd(), asked once
 
 // What to look for. A stream is stored anyway if it is short, or does not shrink.
 enum class Search : uint8_t {

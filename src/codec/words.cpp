@@ -118,6 +118,7 @@ CCR_AVX2 Pairs payload_masks(Group tags) {
 // Only the table must be visited word by word, so that has a pass of its own.
 CCR_AVX2 Cursor<uint8_t> pack_with_avx2(Words& words, size_t count, Cursor<uint8_t> to) {
   alignas(kGroupSize) std::array<uint32_t, kBlockWords> recent;
+#pragma GCC unroll 8
   for (size_t at = 0; at < count; ++at) {
     const uint32_t word = words.block()[at];
     recent[at] = std::exchange(words.all[slot_of(word)], word);
@@ -164,6 +165,7 @@ CCR_AVX2 Cursor<const uint8_t> unpack_with_avx2(Words& words, size_t count, Curs
     group_at(&sources[first]) = tags >= kRecent ? named : kSlots + first + kLanes;
     group_at(&slots[first]) = tags >= kRecent ? named : literals * kHashFactor >> kSlotShift;
   }
+#pragma GCC unroll 8
   for (size_t at = 0; at < count; ++at) words.block()[at] = words.all[slots[at]] = words.all[sources[at]];
   return from;
 }

@@ -24,6 +24,11 @@ Duration standbys_lag(protocol::Primary& primary, const auto& held_since, Time n
   return lacked == held_since.end() ? 0ns : now - lacked->second;
 }
 
+// A host of 0.5.0 could not read split lines, but nor can it read the record of a workload with an address.
+codec::Form flat_form(const protocol::Spec& spec) {
+  return spec.has_address() ? codec::Form::kSplit : codec::Form::kFlat;
+}
+
 }  // namespace
 
 GuestDriver::GuestDriver(Services& services, net::Loop& loop, const protocol::Spec& spec, Spill& spill,
@@ -108,8 +113,8 @@ void GuestDriver::take_chunks(protocol::Primary& primary, Time now) {
     if (standing_queue_.calls_for_compression(now)) effort = std::max(effort, codec::Effort::kLight);
     // A fixed epoch outgrows the log of lines.
     const bool is_flat = throttle_.logs_lines(now) && !pacer_.is_fixed();
-    const codec::Form form = is_flat ? codec::Form::kFlat : codec::Form::kPacked;
-    guest_->set_logs_lines(form == codec::Form::kFlat);
+    const codec::Form form = is_flat ? flat_form(spec_) : codec::Form::kPacked;
+    guest_->set_logs_lines(is_flat);
     const auto take = [&](const OpenEpoch::Piece& piece) { take_piece(piece, effort, primary, now); };
     const Result<bool> advanced = epoch_.advance({effort, checks, std::ref(take), form});
     if (!advanced) {

@@ -3,12 +3,15 @@
 #include <gtest/gtest.h>
 
 #include "base/file.h"
+#include "base/wire.h"
 #include "tests/codec/samples.h"
 
 namespace ccr::codec {
 namespace {
 
 constexpr PageNumber kPages = 8;
+
+Form flat_form(int round) { return round % 2 == 0 ? Form::kFlat : Form::kSplit; }
 
 // A guest's log of lines, and the raw delta that it makes.
 class LinesTest : public testing::Test {
@@ -68,7 +71,7 @@ TEST_F(LinesTest, EveryInstructionSetWritesTheSameAndAppliesIt) {
   for (int round = 0; round < 300; ++round) {
     const Bytes old = primary;
     store_at_random(random() % 400);
-    const Bytes encoded = encode(raw(Simd::kPortable), Form::kFlat).value();
+    const Bytes encoded = encode(raw(Simd::kPortable), flat_form(round)).value();
     for (const Simd simd : supported_simd()) {
       ASSERT_EQ(raw(simd), raw(Simd::kPortable));
       Bytes replica = old;
@@ -78,11 +81,11 @@ TEST_F(LinesTest, EveryInstructionSetWritesTheSameAndAppliesIt) {
   }
 }
 
-TEST_F(LinesTest, EitherFormDecodesToPatches) {
+TEST_F(LinesTest, EveryFormDecodesToPatches) {
   for (int round = 0; round < 600; ++round) {
     Bytes replica = primary;
     store_at_random(random() % 400);
-    const Form form = round % 2 == 0 ? Form::kFlat : Form::kPaged;
+    const auto form = static_cast<Form>(round % 4);
     const Bytes encoded = encode(raw(), form, static_cast<Effort>(round % 3)).value();
     ASSERT_TRUE(apply_delta(decoder, encoded, replica));
     ASSERT_EQ(replica, primary) << "round " << round;
@@ -97,6 +100,57 @@ TEST_F(LinesTest, OnlyTheFlatFormIsNewTo040) {
   EXPECT_EQ(whole_page_bytes(flat), 0);
   flat[0] = kDeltaVersion;
   EXPECT_FALSE(decoder.decode(flat, kPages));
+}
+
+TEST_F(LinesTest, OnlySplitLinesAreNewTo050) {
+  ++*save(5);
+  const Bytes split = encode(raw(), Form::kSplit).value();
+  EXPECT_EQ(split[0], kSplitDeltaVersion);
+  EXPECT_EQ(whole_page_bytes(split), 0);
+  EXPECT_EQ(encode(raw(), Form::kSplit, Effort::kLight).value()[0], kFlatDeltaVersion);
+}
+
+TEST_F(LinesTest, SplitLinesKeepTheirPlaceAmongOtherChanges) {
+  for (int round = 0; round < 200; ++round) {
+    Bytes replica = primary, delta;
+    for (int part = 0; part < 4; ++part) {
+      store_at_random(random() % 400);
+      append(delta, raw());
+      Bytes other(DeltaWriter::kMaxChangeSize * 2);
+      DeltaWriter writer(other, best_simd());
+      const PageNumber page = random() % kPages;
+      const std::span<uint8_t> contents = std::span(primary).subspan(page * kPageSize, kPageSize);
+      writer.check(page, hash_page(contents.data()));
+      mutate(random, contents);
+      writer.whole(page, contents.data());
+      append(delta, ByteView(other).first(writer.size()));
+    }
+    const Bytes encoded = encode(delta, Form::kSplit).value();
+    EXPECT_GT(whole_page_bytes(encoded), 0);
+    ASSERT_TRUE(apply_delta(decoder, encoded, replica));
+    ASSERT_EQ(replica, primary) << "round " << round;
+  }
+}
+
+TEST_F(LinesTest, SplitLinesReachEveryPartOfALargeImage) {
+  constexpr PageNumber kMostPages = UINT32_MAX / kLinesPerPage + 1;
+  for (int round = 0; round < 500; ++round) {
+    Bytes record;
+    std::vector<LineHead> heads(1 + random() % 100);
+    for (LineHead& head : heads) {
+      head = {
+          static_cast<LineNumber>(random() % 2 == 0 ? random() >> random() % 64 : UINT32_MAX - random() % 2),
+          static_cast<uint16_t>(round % 2 == 0 ? 0xffff : 1 << random() % 16)};
+      append(record, noise(random, round % 2 == 0 ? kLineSize : kWordSize));
+    }
+    for (const LineHead& head : heads) Writer(record).fixed(head);
+    record.push_back(heads.size());
+    Bytes delta;
+    Writer(delta).fixed(RawHeader{0, RawKind::kLines, static_cast<uint16_t>(record.size())});
+    append(delta, record);
+    const Bytes encoded = encode(delta, Form::kSplit, Effort::kNone, kMostPages).value();
+    ASSERT_TRUE(std::ranges::equal(decoder.decode_flat(encoded, kMostPages).value()[0].payload, record));
+  }
 }
 
 TEST_F(LinesTest, AnOutlineNamesEveryPage) {
@@ -136,31 +190,34 @@ TEST_F(LinesTest, TheMostThatTheEncoderTakesDecodes) {
   }
   EXPECT_FALSE(encode(raw(), Form::kFlat));
   lines.resize(lines.size() * 99 / 100);
-  for (const Form form : {Form::kFlat, Form::kPaged})
+  for (const Form form : {Form::kSplit, Form::kFlat, Form::kPaged})
     EXPECT_EQ(decoder.decode(encode(raw(), form).value(), kPages).value().size(), lines.size());
 }
 
 TEST_F(LinesTest, ALinePastTheImageIsRefusedAtBothEnds) {
-  ++*save(kPages * kLinesPerPage - 1);
-  const Bytes encoded = encode(raw(), Form::kFlat).value();
-  EXPECT_FALSE(encode(raw(), Form::kFlat, Effort::kNone, kPages - 1));
-  EXPECT_FALSE(decoder.decode(encoded, kPages - 1));
-  EXPECT_FALSE(decoder.decode_flat(encoded, kPages - 1));
+  for (int round = 0; round < 4; ++round) {
+    store_at_random(0);
+    for (uint8_t& byte : std::span(save(kPages * kLinesPerPage - 1), round < 2 ? 1 : kLineSize)) ++byte;
+    const Bytes encoded = encode(raw(), flat_form(round)).value();
+    EXPECT_FALSE(encode(raw(), flat_form(round), Effort::kNone, kPages - 1));
+    EXPECT_FALSE(decoder.decode(encoded, kPages - 1));
+    EXPECT_FALSE(decoder.decode_flat(encoded, kPages - 1));
+  }
 }
 
 TEST_F(LinesTest, ADamagedRecordIsRefusedOrStaysInsideTheImage) {
   Bytes replica = primary;
-  for (int round = 0; round < 3000; ++round) {
+  for (int round = 0; round < 20'000; ++round) {
     store_at_random(1 + random() % 20);
     Bytes delta = raw();
     if (delta.empty()) continue;
-    Bytes encoded = encode(delta, Form::kFlat).value();
+    Bytes encoded = encode(delta, flat_form(round)).value();
     encoded[random() % encoded.size()] = random();
     EXPECT_EQ(decoder.decode_flat(encoded, kPages).has_value(), decoder.decode(encoded, kPages).has_value());
     std::ignore = apply_flat(encoded, best_simd(), replica);
 
     delta[random() % delta.size()] = random();
-    if (const Result<Bytes> accepted = encode(delta, Form::kFlat)) {
+    if (const Result<Bytes> accepted = encode(delta, flat_form(round))) {
       ASSERT_TRUE(decoder.decode(*accepted, kPages));
     }
   }

@@ -2,7 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <thread>
+
 #include "base/event.h"
+#include "base/file.h"
 #include "tests/codec/samples.h"
 
 namespace ccr::codec {
@@ -42,6 +45,8 @@ class Replies : public testing::Test {
     for (const ByteView piece : pieces) append(whole, piece);
     encode_replies(pieces, delta, effort, coded);
     EXPECT_EQ(decode_replies(coded, delta, whole.size()).value(), whole);
+    // Only the thread that made a delta remembers its lines.
+    const std::jthread other([&] { EXPECT_EQ(decode_replies(coded, delta, whole.size()).value(), whole); });
     return coded;
   }
 
@@ -54,6 +59,15 @@ class Replies : public testing::Test {
     }
   }
 
+  void report_at_random(size_t count) {
+    while (count-- > 0) {
+      const std::string body =
+          fmt::format("37={}\00111={}\001150=0\00139=0\00155=S{}\00138={}\001151=0\00114=0\0016=0\001",
+                      sequence, random() % 1'000'000, random() % 1000, random() % 2000);
+      reply(as_bytes(body + body), random() % 16 != 0);
+    }
+  }
+
   Random random{3};
   uint64_t sequence = 1000;
   Bytes output, journal;
@@ -63,9 +77,10 @@ class Replies : public testing::Test {
 TEST_F(Replies, AnyBytesRoundTripBesideAnyDelta) {
   for (int round = 0; round < 900; ++round) {
     reply_at_random(random() % 50);
+    if (round % 2 == 0) report_at_random(random() % 50);
     const Effort effort = kEfforts[round % 3];
     const Bytes pages = round % 10 == 9 ? noise(random, random() % 100)
-                                        : delta(kEfforts[random() % 3], static_cast<Form>(random() % 2));
+                                        : delta(kEfforts[random() % 3], static_cast<Form>(random() % 4));
     const size_t cut = random() % (output.size() + 1);  // so the second piece begins with no event
     round_trip({ByteView(output).first(cut), {}, ByteView(output).subspan(cut), output}, pages, effort);
   }
@@ -74,9 +89,36 @@ TEST_F(Replies, AnyBytesRoundTripBesideAnyDelta) {
 TEST_F(Replies, WhatTheDeltaHoldsIsNotSentAgain) {
   for (int count = 0; count < 200; ++count) reply(noise(random, 120 + random() % 40), true);
   for (const Effort effort : kEfforts) {
-    for (const Form form : {Form::kFlat, Form::kPaged})
+    for (const Form form : {Form::kSplit, Form::kFlat, Form::kPaged})
       EXPECT_LT(round_trip({output}, delta(effort, form), effort).size(), 200 * 40);
   }
+}
+
+TEST_F(Replies, KeptTextIsQuotedBesideSplitLines) {
+  report_at_random(250);
+  const Bytes split = delta(Effort::kNone, Form::kSplit);
+  std::ranges::reverse(journal);
+  const size_t unquoted = round_trip({output}, delta(Effort::kNone, Form::kSplit), Effort::kNone).size();
+  EXPECT_LT(round_trip({output}, split, Effort::kNone).size(), unquoted * 2 / 3);
+}
+
+TEST_F(Replies, EveryKindOfEventComesBackBesideSplitLines) {
+  report_at_random(3);
+  for (int count = 0; count < 2000; ++count) {
+    const auto kind = static_cast<EventKind>(1 + random() % static_cast<int>(kLastEventKind));
+    append_event(output, {kind, random() >> random() % 64, text(random, random() % 3 * random() % 600)});
+  }
+  round_trip({output}, delta(Effort::kNone, Form::kSplit), Effort::kNone);
+}
+
+TEST_F(Replies, TheSampleOfSplitLinesStillDecodes) {
+  const Path folder = Path(CCR_SAMPLES) / "split-v1";
+  const auto file = [&](const char* name) { return read_file(folder / name, kMiB).value(); };
+  Bytes image(kPages * kPageSize);
+  Decoder decoder;
+  ASSERT_TRUE(apply_delta(decoder, file("delta"), image));
+  EXPECT_EQ(image, file("pages"));
+  EXPECT_EQ(decode_replies(file("replies"), file("delta"), file("output").size()).value(), file("output"));
 }
 
 TEST_F(Replies, LikeRepliesCostTheirDifferences) {
@@ -105,9 +147,10 @@ TEST_F(Replies, AreRefusedWithoutTheirDeltaOrAtAnotherSize) {
 }
 
 TEST_F(Replies, ADamagedCodingIsRefusedOrHasTheRightSize) {
-  for (int round = 0; round < 2000; ++round) {
+  for (int round = 0; round < 4000; ++round) {
     reply_at_random(1 + random() % 5);
-    const Bytes pages = delta(Effort::kNone);
+    report_at_random(random() % 4);
+    const Bytes pages = delta(Effort::kNone, round % 2 == 0 ? Form::kFlat : Form::kSplit);
     Bytes coded = round_trip({output}, pages, Effort::kNone);
     coded[random() % std::min<size_t>(coded.size(), 60)] = random();
     ASSERT_EQ(decode_replies(coded, pages, output.size()).value_or(output).size(), output.size());

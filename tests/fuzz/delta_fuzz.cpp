@@ -61,10 +61,8 @@ Bytes record_of_lines(ByteView input) {
   return raw;
 }
 
-// The input is its own values here, so it has much to quote.
-void code_as_replies(ByteView input) {
-  Bytes delta{kFlatDeltaVersion, 0, 0, 0};
-  write_stream(input, Search::kNothing, delta);
+// The delta is made of the input too, so there is much to quote.
+void code_as_replies(ByteView input, ByteView delta) {
   for (const Effort effort : {Effort::kNone, Effort::kLight}) {
     const ByteView replies = input.subspan(input.size() / 3);
     Bytes coded;
@@ -126,7 +124,9 @@ void fuzz(ByteView input) {
   std::ignore = decoder.outline(input, kPageCount);
   Bytes out;
   compare_lines_with_patches(input);
-  code_as_replies(input);
+  Bytes values{kFlatDeltaVersion, 0, 0, 0};
+  write_stream(input, Search::kNothing, values);
+  code_as_replies(input, values);
   code_as_fields(input);
   code_as_steps(input);
   code_as_words(input);
@@ -135,10 +135,16 @@ void fuzz(ByteView input) {
       CCR_CHECK(decode_and_apply(out));
     out.clear();
   }
-  CCR_CHECK(
-      encoder.encode(record_of_lines(input), kPageCount, Effort::kNone, out, Checks::kSent, Form::kFlat));
-  if (!out.empty()) out[input.size() % out.size()] ^= input.back();
-  compare_lines_with_patches(out);
+  if (encoder.encode(input, kPageCount, Effort::kNone, out, Checks::kSent, Form::kSplit))
+    CCR_CHECK(decode_and_apply(out));
+  for (const Form form : {Form::kFlat, Form::kSplit}) {
+    out.clear();
+    CCR_CHECK(encoder.encode(record_of_lines(input), kPageCount, Effort::kNone, out, Checks::kSent, form));
+    CCR_CHECK(decode_and_apply(out));
+    code_as_replies(input, out);
+    if (!out.empty()) out[input.size() % out.size()] ^= input.back();
+    compare_lines_with_patches(out);
+  }
   out.clear();
   if (const auto bytes = decompress(input, kBlockSize, out)) CCR_CHECK(bytes->size() <= kBlockSize);
   std::ignore = decode_block(input, block.data());

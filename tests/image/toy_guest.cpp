@@ -42,7 +42,7 @@ protocol::Entry entry_after(const protocol::Position& previous,
   write(delta);
   Bytes encoded;
   must(codec::Encoder().encode({raw.data(), delta.size()}, UINT32_MAX, codec::Effort::kLight, encoded,
-                               codec::Checks::kSent, codec::Form::kFlat));
+                               codec::Checks::kSent, codec::Form::kSplit));
   return protocol::Entry::after(previous, 1, true, encoded, {});
 }
 

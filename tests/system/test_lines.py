@@ -8,11 +8,13 @@ from contextlib import suppress
 import pytest
 from fault_run.clients import Repeater
 from harness.control import ROLES, Workload
+from harness.network import Segment, ip_of
 from harness.processes import run
 from harness.scope import wait_for
 
 PORT = 9000
 NAME = "journal"
+ADDRESS = Segment.address(0)
 # A command, its greatest argument, and its weight. The rare ones end an epoch's log, fold it or overflow it.
 COMMANDS = [
     ("scatter", 20, 3000), ("collide", 12, 300), ("recall", 0, 300), ("fault", 30, 30), ("sweep", 200, 30),
@@ -61,12 +63,13 @@ class Journal:
         self.cluster = cluster
         self.program = program
         self.texts = {}
-        cluster.control.create(Workload(NAME, PORT, "256MiB", [program]), dict(zip(ROLES, cluster.hosts)))
-        self._clients = [Client(self, gateway, f"{seed} {gateway}") for gateway in cluster.gateways]
+        flags = dict(zip(ROLES, cluster.hosts), **({} if cluster.gateways else {"address": ADDRESS}))
+        cluster.control.create(Workload(NAME, PORT, "256MiB", [program]), flags)
+        self._clients = [Client(self, way, f"{seed} {way}") for way in cluster.gateways or ("one", "other")]
         self._threads = [Repeater(cluster.scope, each.step, 0.002, each.interrupt) for each in self._clients]
 
     def connect(self, gateway):
-        address = (self.cluster.address(gateway), PORT)
+        address = (self.cluster.address(gateway) if self.cluster.gateways else ip_of(ADDRESS), PORT)
         return self.cluster.scope.enter_context(socket.create_connection(address, 90))
 
     def serve(self, rounds=400):
@@ -121,6 +124,16 @@ def test_replies_and_copies_stay_exact(start_cluster, binaries, fault):
     status = journal.serve()
     fault(journal, status)
     assert journal.serve(20)["term"] > status["term"]
+    journal.finish()
+
+
+def test_split_lines_stay_exact(start_cluster, binaries):
+    """Only a workload with an address has them. A standby decodes them, and then a witness."""
+    journal = Journal(start_cluster(by_address=True), binaries / "ccr-journal-guest")
+    for roles in (["primary"], ["primary", "standby"]):
+        status = journal.serve()
+        journal.cluster.kill(*(status[role] for role in roles))
+        journal.cluster.repair()
     journal.finish()
 
 
