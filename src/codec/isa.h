@@ -96,19 +96,20 @@ inline constexpr auto kWordOrders = [] {
 }();
 
 struct Avx2 : Portable {
-  using Half = int8_t __attribute__((vector_size(kHalf), aligned(1), may_alias));
+  using Half = int8_t __attribute__((vector_size(kHalf)));
 
+  CCR_AVX2 static __m256i load_half(const uint8_t* half) {
+    return _mm256_loadu_si256(reinterpret_cast<const __m256i*>(half));
+  }
   CCR_AVX2 static uint32_t separators_of_half(const uint8_t* half) {
-    const auto bytes = __m256i(*reinterpret_cast<const Half*>(half));
-    return _mm256_movemask_epi8(_mm256_subs_epi8(bytes, _mm256_set1_epi8(kFirstInField)));
+    return _mm256_movemask_epi8(_mm256_subs_epi8(load_half(half), _mm256_set1_epi8(kFirstInField)));
   }
   CCR_AVX2 static uint32_t text_of_half(const uint8_t* half) {
-    const Half bytes = *reinterpret_cast<const Half*>(half);
+    const auto bytes = Half(load_half(half));
     return _mm256_movemask_epi8(__m256i((bytes >= ' ') | (bytes == 1) | (bytes == '\n') | (bytes == '\r')));
   }
   CCR_AVX2 static void copy_half(const uint8_t* from, uint8_t* to) {
-    const Half bytes = *reinterpret_cast<const Half*>(from);
-    *reinterpret_cast<Half*>(to) = bytes;
+    _mm256_storeu_si256(reinterpret_cast<__m256i*>(to), load_half(from));
   }
   CCR_AVX2 static void copy_line(const uint8_t* from, uint8_t* to) {
     copy_half(from, to);
@@ -116,9 +117,7 @@ struct Avx2 : Portable {
   }
 
   CCR_AVX2 static uint32_t equal_half(const uint8_t* before, const uint8_t* after) {
-    return _mm256_movemask_epi8(
-        _mm256_cmpeq_epi8(_mm256_loadu_si256(reinterpret_cast<const __m256i*>(before)),
-                          _mm256_loadu_si256(reinterpret_cast<const __m256i*>(after))));
+    return _mm256_movemask_epi8(_mm256_cmpeq_epi8(load_half(before), load_half(after)));
   }
   CCR_AVX2 static uint64_t differing(const uint8_t* before, const uint8_t* after) {
     return ~(equal_half(before, after) | uint64_t{equal_half(before + kHalf, after + kHalf)} << kHalf);
