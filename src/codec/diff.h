@@ -24,6 +24,7 @@ class SweepFinder {
   // For each dense page of a delta, in order. Whether it is such a page, and follows two others.
   bool is_in_sweep(PageNumber page, const Difference& difference);
   void note_whole(PageNumber page);
+  bool is_under_way() const { return length_ >= kLeastLength; }
   bool is_at_sample() const { return length_ % kSamplePages == kLeastLength; }  // so every sweep has one
 
  private:

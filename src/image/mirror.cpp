@@ -1,5 +1,7 @@
 #include "image/mirror.h"
 
+#include <emmintrin.h>
+
 #include "base/time.h"
 #include "codec/lines.h"
 
@@ -12,6 +14,16 @@ constexpr Duration kTimeSlice = 500us;
 constexpr size_t kChangesPerClockRead = 32;
 // Each page is a miss in the cache and in the TLB, so several are kept on their way at once.
 constexpr size_t kPrefetchDistance = 16;
+
+// Past the cache, so that the page's old contents need not be read first. That takes two fifths of the time.
+// Other threads are sure to see it only after _mm_sfence.
+void stream_page(const uint8_t* contents, uint8_t* page) {
+#pragma GCC unroll 4
+  for (size_t at = 0; at < kPageSize; at += sizeof(__m128i)) {
+    _mm_stream_si128(reinterpret_cast<__m128i*>(page + at),
+                     _mm_loadu_si128(reinterpret_cast<const __m128i*>(contents + at)));
+  }
+}
 
 }  // namespace
 
@@ -34,7 +46,9 @@ Result<bool> Mirror::apply(const protocol::Entry& entry) {
                                                              : decoder_.decode(entry.pages(), page_count));
     cursor_ = Cursor{entry.position.index, entry.body, changes};
   }
-  if (!CCR_TRY(apply_changes(*cursor_, digest_.lock().get()))) return false;
+  const Result<bool> is_done = apply_changes(*cursor_, digest_.lock().get());
+  _mm_sfence();
+  if (is_done != true) return is_done;
   cursor_.reset();
   if (!exact_) {
     exact_ = fill_.finished() && entry.position.ends_epoch != 0;
@@ -75,7 +89,11 @@ Result<bool> Mirror::write_page(const codec::Change& change, DigestScan* digest)
   }
   if (digest != nullptr) CCR_TRY(digest->preserve(change.page, 1));
   if (!target_->is_mapped(change.page)) CCR_TRY(target_->populate(change.page, 1));
-  CCR_TRY(decoder_.apply(change, target_->address(change.page)));
+  if (change.kind == Kind::kWhole && exact_ && digest == nullptr) {  // so no other thread is at work on it
+    stream_page(change.payload.data(), target_->address(change.page));
+  } else {
+    CCR_TRY(decoder_.apply(change, target_->address(change.page)));
+  }
   return true;
 }
 
@@ -122,7 +140,8 @@ Result<> Mirror::check_page(protocol::Index index, const codec::Change& change) 
 
 // A prefetch never faults, so holes are safe.
 void Mirror::prefetch(const codec::Change& change) const {
-  if (change.kind != Kind::kLines) codec::prefetch(change, target_->address(change.page));
+  if (change.kind != Kind::kLines && change.kind != Kind::kWhole)
+    codec::prefetch(change, target_->address(change.page));
 }
 
 Result<std::shared_ptr<DigestScan>> Mirror::begin_digest() {
