@@ -72,3 +72,8 @@ At 49 minutes, a failure left no time to mend it. `.ci/run` is now the linters a
 - The witness's tests have deadlines, and so no longer run beside compilers.
 - The fuzzers stop after a count of inputs, about one and a half times what each tried in 12 s on a busy machine.
 - Unity builds and precompiled headers were not tried here. They are the next step, when the tests have grown: the build and clang-tidy together are a third of the gate.
+
+## Precompiled headers
+
+They were tried on three files of the hosts' code, with the standard library, fmt, spdlog and JSON precompiled. Each took 15 to 22% less time: 3.2 s for 3.7, 15 for 19, and 17 for 20.
+Most of the parsing is of ccr's own headers and of the templates that they instantiate. That is a minute of the gate at best, for three files of 130 MB and a list of folders to keep, so they were left out.
