@@ -41,6 +41,7 @@ void Address::lead() {
     stream_.emplace(static_cast<AddressEnvironment&>(*this), copy_.node().record(), inherited);
     stream_->use(service_.emplace(*kernel_, *stream_, inherited.connections, kMss, now_));
     stream_id_ = id;
+    generation_ = generation_of(copy_.node().record());
     ++streams_made_;
   }
   term_ = primary.term();
@@ -87,7 +88,8 @@ void Address::flush() {
     cluster_.subnet->claim(machine());
   }
   require(is_started_ || queued_.empty(), "T5: a successor spoke before it had started");
-  for (const tcp::Packet& packet : std::exchange(queued_, {})) cluster_.subnet->send_to_client(packet);
+  for (const tcp::Packet& packet : std::exchange(queued_, {}))
+    cluster_.subnet->send_to_client(packet, generation_);
   set_kernels_alarm();
 }
 

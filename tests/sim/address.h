@@ -44,6 +44,7 @@ class Address final : private protocol::AddressEnvironment {
   uint64_t streams_made_ = 0;
   protocol::Term term_ = 0;
   protocol::GatewayId stream_id_ = 0;
+  uint64_t generation_ = 0;
   bool is_attached_ = false;
   bool is_started_ = false;
   Time stream_due_ = Time::max();

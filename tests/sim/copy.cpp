@@ -156,7 +156,8 @@ void Copy::check_status(const Primary& primary) {
       const Gateway* gateway = cluster_.find_gateway(stream.first);
       return gateway != nullptr && gateway->has_had_output() && gateway->takes(primary.term());
     };
-    observer_.on_releasing(primary.term(), std::ranges::any_of(primary.streams().live(), is_served));
+    observer_.on_releasing(primary.term(),
+                           address_ || std::ranges::any_of(primary.streams().live(), is_served));
   }
   if (state == Status::State::kProtected) observer_.check_protected(facts_, node_->record());
 }

@@ -63,11 +63,14 @@ void Subnet::send_to_address(const tcp::Packet& packet) {
   });
 }
 
-void Subnet::send_to_client(const tcp::Packet& packet) {
+void Subnet::send_to_client(const tcp::Packet& packet, uint64_t generation) {
   const tcp::Header& header = packet.segment.header;
   if (world_.traces(Trace::kMessages))
     world_.trace("    to client {}: flags {:#x}, seq {}, ack {}, length {}", packet.segment.tuple.peer_port,
                  header.flags, header.seq, header.ack, header.length);
+  if ((header.flags & tcp::kSyn) != 0) greeted_.emplace(packet.segment.tuple, generation);
+  require(header.length == 0 || greeted_.contains({packet.segment.tuple, generation}),
+          "a connection has outlived a forced recovery");
   const Result<> verdict = cluster_.observer.forced() ? Result<>() : wire_.judge(packet.segment);
   require(verdict.has_value(), "T1: {}", verdict ? "" : verdict.error().message);
   transmit([this, packet] { receive(packet); });

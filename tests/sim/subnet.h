@@ -25,7 +25,7 @@ class Subnet {
   bool join(Address& owner);  // false while another on its machine has the address
   void leave(Address& owner) { std::erase(owners_, &owner); }
   void claim(const Machine& machine);
-  void send_to_client(const tcp::Packet& packet);
+  void send_to_client(const tcp::Packet& packet, uint64_t generation);
   void on_entry(const Position& position, const Streams& streams);  // and what a primary has after it
   void on_release(const Position& position);
 
@@ -64,6 +64,7 @@ class Subnet {
 
   std::map<std::pair<Index, uint64_t>, Stream> unreleased_;  // by index and checksum
   uint64_t output_released_ = 0;
+  std::set<std::pair<tcp::Tuple, uint64_t>> greeted_;  // and in which generation
   tcp::Observer wire_;
 };
 

@@ -4,6 +4,7 @@ import random
 import socket
 import struct
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from fault_run.clients import PATIENCE_SECONDS
@@ -127,6 +128,20 @@ def test_a_dialled_connection_survives(cluster):
     assert receive(upstream, 2) == b"up"
     upstream.sendall(b"down")
     assert receive(client, 4) == b"down"
+
+
+def test_a_dial_outlasts_a_lost_ack_to_a_listener_with_syn_cookies(cluster):
+    Path("/proc/sys/net/ipv4/tcp_syncookies").write_text("2")  # in this test's namespace
+    listener = cluster.scope.enter_context(socket.create_server((Segment.CLIENT_ADDRESS, 0)))
+    listener.settimeout(PATIENCE_SECONDS)
+    port = listener.getsockname()[1]
+    first_ack = f"tcp dport {port} tcp flags == ack numgen inc mod 1000000 == 0 drop;"
+    run(["nft", f"table ip lost {{ chain input {{ type filter hook input priority 0; {first_ack} }}; }}"])
+    destination = f"{Segment.CLIENT_ADDRESS}:{port}"
+    create(cluster, "ccr-relay-guest", destination, connect=destination)
+    upstream = cluster.scope.enter_context(listener.accept()[0])
+    upstream.settimeout(PATIENCE_SECONDS)
+    assert receive(upstream, 6) == b"hello\n"
 
 
 def test_after_an_outage_the_guest_first_hears_who_has_left(cluster):

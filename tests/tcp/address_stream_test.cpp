@@ -6,21 +6,30 @@
 namespace ccr::protocol {
 namespace {
 
-// The peer answers, or not, through its gate alone.
 struct QuietSocket final : tcp::Socket {
-  explicit QuietSocket(tcp::Gate& gate) : shared(gate) {}
+  struct Arrivals {
+    size_t bytes = 0;
+    bool has_fin = false;
+  };
+  QuietSocket(tcp::Gate& gate, Arrivals& arrived) : shared(gate), arrivals(arrived) {}
   tcp::Gate& gate() override { return shared; }
-  Transfer read(std::span<uint8_t> /*into*/) override { return {.error = EAGAIN}; }
+  Transfer read(std::span<uint8_t> into) override {
+    if (arrivals.bytes == 0) return {.error = arrivals.has_fin ? 0 : EAGAIN};
+    const size_t count = std::min(arrivals.bytes, into.size());
+    arrivals.bytes -= count;
+    return {count};
+  }
   Transfer write(ByteView bytes) override { return {bytes.size()}; }
   uint64_t count_unacknowledged() override { return 0; }
 
   tcp::Gate& shared;
+  Arrivals& arrivals;
 };
 
 struct Successor : testing::Test, tcp::Kernel, AddressEnvironment {
-  Result<std::unique_ptr<tcp::Socket>> open_socket(ConnectionId /*id*/, const tcp::Handshake& /*handshake*/,
+  Result<std::unique_ptr<tcp::Socket>> open_socket(ConnectionId id, const tcp::Handshake& /*handshake*/,
                                                    const tcp::Gate& initial) override {
-    return std::make_unique<QuietSocket>(gate = initial);
+    return std::make_unique<QuietSocket>(gates[id] = initial, arrivals[id]);
   }
   void send(const tcp::Segment& /*segment*/, Recipient /*recipient*/) override {}
   bool can_reach(const tcp::Ip& /*ip*/) override { return true; }
@@ -31,15 +40,17 @@ struct Successor : testing::Test, tcp::Kernel, AddressEnvironment {
   bool is_dead(const tcp::Connection& /*socket*/) override { return false; }
   void warn(const std::string& /*text*/) override {}
 
-  // The guest has heard of one client, which has taken that much output.
-  void inherit(uint64_t output, bool follows_outage) {
+  // The guest has heard of those clients, which have taken that much output.
+  void inherit(uint64_t output, bool follows_outage, uint16_t clients = 1) {
     tcp::ChangeWriter writer;
-    writer.add({.id = 1,
-                .acknowledged = output,
-                .marked = output,
-                .status = tcp::Status{.phase = tcp::Phase::kOpen, .was_open = true},
-                .input_note = 1,
-                .handshake = tcp::Handshake{{tcp::Ip::parse("10.0.0.1").value(), 5555, 9000}}});
+    for (uint16_t id = 1; id <= clients; ++id) {
+      writer.add({.id = id,
+                  .acknowledged = output,
+                  .marked = output,
+                  .status = tcp::Status{.phase = tcp::Phase::kOpen, .was_open = true},
+                  .input_note = 1,
+                  .handshake = tcp::Handshake{{tcp::Ip::parse("10.0.0.1").value(), id, 9000}}});
+    }
     ASSERT_TRUE(inherited.connections.apply(writer.finish()));
     record.spec.streams = StreamKind::kPaced;
     stream.emplace(*this, record, inherited);
@@ -55,11 +66,21 @@ struct Successor : testing::Test, tcp::Kernel, AddressEnvironment {
       stream->serve(now);
     }
   }
+  void answer_probe(ConnectionId id, uint32_t unresent) {
+    tcp::Gate& gate = gates.at(id);
+    tcp::Header header{.seq = gate.ack_limit + unresent, .ack = gate.first_unacked, .flags = tcp::kAck};
+    pass_arriving(&gate, &header);
+  }
+  void bring(ConnectionId id, size_t bytes, bool has_fin) {
+    arrivals[id] = {bytes, has_fin};
+    service->on_socket_ready(id, true, true, has_fin, false, now);
+  }
 
   Time now{1h};
   Record record;
   Stream inherited;
-  tcp::Gate gate{};
+  std::map<ConnectionId, tcp::Gate> gates;
+  std::map<ConnectionId, QuietSocket::Arrivals> arrivals;
   std::optional<AddressStream> stream;
   std::optional<tcp::Service> service;
 };
@@ -77,17 +98,48 @@ TEST_F(Successor, GivesTheCreditThatTheGuestHasNotConsumed) {
 
 TEST_F(Successor, KeepsAPeerThatAnswersAfterAnOutageButResendsLate) {
   inherit(0, true);
-  tcp::Header answer{.seq = gate.ack_limit + 100, .ack = gate.first_unacked, .flags = tcp::kAck};
-  pass_arriving(&gate, &answer);
-  run_for(30s);
+  answer_probe(1, 100);
+  run_for(200s);
   EXPECT_FALSE(stream->is_probing());
   EXPECT_EQ(service->find(1)->phase(), tcp::Phase::kOpen);
 }
 
-TEST_F(Successor, EndsOneThatDoesNotAnswer) {
+TEST_F(Successor, WaitsForAFinThatIsResentLate) {
   inherit(0, true);
-  run_for(30s);
+  answer_probe(1, 1);
+  run_for(120s);
+  EXPECT_TRUE(stream->is_probing());
+  bring(1, 0, true);
+  run_for(20ms);
+  EXPECT_FALSE(stream->is_probing());
+}
+
+TEST_F(Successor, WaitsForAFinBehindWhatIsResent) {
+  inherit(0, true);
+  answer_probe(1, 100);
+  bring(1, 100, false);
+  run_for(200ms);
+  EXPECT_TRUE(stream->is_probing());
+  bring(1, 100, true);
+  run_for(20ms);
+  EXPECT_FALSE(stream->is_probing());
+}
+
+TEST_F(Successor, EndsOneThatDoesNotAnswer) {
+  inherit(0, true, 2);
+  answer_probe(2, 0);
+  run_for(6s);
   EXPECT_EQ(service->find(1)->phase(), tcp::Phase::kReset);
+  EXPECT_FALSE(stream->is_probing());
+}
+
+TEST_F(Successor, GivesAllAMinuteWhileNoneAnswers) {
+  inherit(0, true, 2);
+  run_for(50s);
+  EXPECT_EQ(service->find(1)->phase(), tcp::Phase::kOpen);
+  run_for(15s);
+  EXPECT_EQ(service->find(1)->phase(), tcp::Phase::kReset);
+  EXPECT_FALSE(stream->is_probing());
 }
 
 }  // namespace

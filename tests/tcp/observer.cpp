@@ -42,7 +42,7 @@ bool Observer::allows(const Known& known, const Header& header) {
   if ((header.flags & kFin) != 0 && (!known.has_finished || header.seq + header.length != output_end))
     return false;
   if (header.length > 0 && is_after(header.seq + header.length, output_end)) return false;
-  const uint32_t acknowledged = header.ack - handshake.peer_first - 1;
+  const uint32_t acknowledged = std::max<int32_t>(header.ack - handshake.peer_first - 1, 0);
   const uint64_t edge = acknowledged + (uint64_t{header.window} << (handshake.peer_scale ? kOwnScale : 0));
   return known.status.phase >= Phase::kHalfOpen &&
          acknowledged <= known.received + known.status.input_ended &&

@@ -261,5 +261,14 @@ TEST_F(Scenario, AClosedConnectionWhosePeerStaysIsResetInTheEnd) {
   EXPECT_TRUE(world.checkpoint.table.records().empty());
 }
 
+TEST_F(Scenario, APeerThatGoesOnWritingAfterTheCloseIsReset) {
+  const ModelPeer& peer = connect_and_stay(kShortPort, 1'000'000, {.message = 1000, .interval = 100ms});
+  world.run_for(4s);
+  EXPECT_EQ(peer.received, kShortBytes);
+  EXPECT_EQ(peer.tcp->state(), State::kEstablished);
+  world.run_for(3s);
+  EXPECT_EQ(peer.tcp->state(), State::kReset);
+}
+
 }  // namespace
 }  // namespace ccr::protocol::tcp

@@ -153,6 +153,7 @@ void World::step(Primary& primary) {
 void World::step(ModelPeer& peer) {
   if (!peer.tcp) return;
   peer.tcp->tick(now_);
+  if (!peer.is_done() && peer.tcp->arrived() == peer.expected_echo()) peer.outstayed += kStep;
   if (now_ >= peer.habits.reads_from && peer.tcp->unread() > 0) {
     for (const uint8_t byte : peer.tcp->read(SIZE_MAX)) {
       if (byte != byte_at(peer.tuple.peer_port, peer.received++))
@@ -214,7 +215,9 @@ Result<> World::judge_end(const ModelPeer& peer) const {
   if (peer.received != peer.expected_echo() || !peer.tcp->has_fin())
     return fail("peer {} of port {} has ended with {} of {} bytes", name, port, peer.received,
                 peer.expected_echo());
-  if (observer_.consumed(peer.tuple) != peer.habits.total)
+  const bool wrote_too_late =
+      port == kShortPort && peer.tcp->state() == State::kReset && peer.outstayed >= 5s;
+  if (observer_.consumed(peer.tuple) != peer.habits.total && !wrote_too_late)
     return fail("the guest has consumed {} bytes of peer {}'s {}", observer_.consumed(peer.tuple), name,
                 peer.habits.total);
   return {};

@@ -27,6 +27,7 @@ struct ModelPeer {
   uint64_t sent = 0;
   uint64_t received = 0;
   Time next_message{};
+  Duration outstayed{};  // how long it was open after the whole echo had come
   bool has_shut_down = false;
 };
 

@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration kLookForDeadInterval = 3s;
 constexpr Duration kTimeToTellEnds = 2s;
+constexpr Duration kLongestResendTimer = 125s;  // Linux backs off to two minutes, and others to one
+constexpr Duration kTimeToSendBacklog = 500ms;  // a window's worth, in rounds that each wait to be parked
 
 bool has_left(const tcp::Connection& socket) { return socket.has_input_ended() || is_over(socket.phase()); }
 
@@ -48,6 +50,7 @@ void AddressStream::line_up(Client& client) {
 }
 
 void AddressStream::on_opened(tcp::Connection& socket) {
+  if (!probing_.first_heard) probing_.first_heard = now_;
   if (!is_outbound(socket.id())) add(socket);
   on_ready(socket);
 }
@@ -172,16 +175,41 @@ void AddressStream::sweep() {
   }
 }
 
-// A peer has as long to answer as a gateway would have.
-void AddressStream::probe() {
-  if (now_ - *began_ >= kRetireSilentAfter) {
-    for (const tcp::Connection* socket : service_->unanswered()) {
-      if (Client* client = find(socket->id()); client != nullptr && client->is_announced)
-        disconnect(*client, "which did not answer after an outage");
-    }
-  } else if (service_->count_unsettled() > 0) {
-    return;
+void AddressStream::begin_probing() {
+  if (std::exchange(stage_, Stage::kProbing) != Stage::kProbing) probing_ = {service_->unanswered().size()};
+}
+
+// A peer has as long to answer as a gateway would have. But the clients' switch may be slower to start than
+// the hosts, so while none at all has answered, each has the Service's minute.
+void AddressStream::end_unanswered() {
+  const std::vector<tcp::Connection*> unanswered = service_->unanswered();
+  if (!probing_.first_heard && unanswered.size() < probing_.unanswered) probing_.first_heard = now_;
+  if (!probing_.first_heard || now_ - *probing_.first_heard < kRetireSilentAfter) return;
+  for (const tcp::Connection* socket : unanswered) {
+    if (Client* client = find(socket->id()); client != nullptr && client->is_announced)
+      disconnect(*client, "which did not answer after an outage");
   }
+}
+
+// What a peer has yet to resend may end with a FIN, and nothing tells that before its own timer has run out.
+// More may then wait behind what it had sent.
+bool AddressStream::awaits_resent_input() {
+  if (const size_t unsettled = service_->count_unsettled(); unsettled > 0) {
+    const Duration waited = now_ - probing_.first_heard.value_or(now_);
+    if (waited > kRetireSilentAfter && !std::exchange(probing_.has_warned, true))
+      environment_.warn(fmt::format("the guest waits until {} clients have resent their input", unsettled));
+    if (waited < kLongestResendTimer) return true;
+  }
+  if (!probing_.settled) probing_.settled = now_;
+  const auto is_sending = [](const auto& one) {
+    return one.second.socket.may_read() && !has_left(one.second.socket);
+  };
+  return now_ - *probing_.settled < kTimeToSendBacklog && std::ranges::any_of(clients_, is_sending);
+}
+
+void AddressStream::probe() {
+  end_unanswered();
+  if (awaits_resent_input()) return;
   for (auto& [id, client] : clients_) line_up(client);
   while (has_work()) serve_line();
   stage_ = Stage::kTellingEnds;

@@ -51,7 +51,7 @@ class AddressStream final : public InputStream, public tcp::Listener {
   void expect_resent_input();
   // R7: the guest waits until the input has the end of each connection that died in an outage.
   bool is_probing() const { return stage_ == Stage::kProbing; }
-  void begin_probing() { stage_ = Stage::kProbing; }
+  void begin_probing();
   void reset_peers_of(const tcp::Table& former) { service_->reset_peers_of(former); }
   void on_consumed(uint64_t offset);
   bool wants_commit(Time now) const { return service_->wants_commit(now); }
@@ -110,6 +110,8 @@ class AddressStream final : public InputStream, public tcp::Listener {
   void read(Client& client);
   void sweep();
   void probe();
+  void end_unanswered();
+  bool awaits_resent_input();
   void end_outage();
   void disconnect(Client& client, std::string_view reason);
   void remove(Client& client);
@@ -131,6 +133,12 @@ class AddressStream final : public InputStream, public tcp::Listener {
   uint64_t resent_until_ = 0;
   Duration time_to_resend_{};  // from `began_`
   Stage stage_ = Stage::kServing;
+  struct Probing {
+    size_t unanswered = 0;            // at its beginning
+    std::optional<Time> first_heard;  // from any peer, which shows that the others can be reached
+    std::optional<Time> settled;
+    bool has_warned = false;
+  } probing_;
   Time tells_ends_until_{};
 
   Index released_ = 0;

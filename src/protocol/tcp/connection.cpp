@@ -7,6 +7,7 @@ namespace {
 constexpr Duration kParkAfter = 50ms;
 constexpr Duration kOutputLookInterval = 250ms;
 constexpr Duration kAbandonAfter = 120s;    // a closed connection whose peer neither takes output nor closes
+constexpr Duration kRefuseInputAfter = 5s;  // one whose peer has had all its output for so long
 constexpr uint64_t kTakenStep = 16 * kKiB;  // the application hears of each
 
 }  // namespace
@@ -157,9 +158,11 @@ void Connection::set_input_note(uint64_t note) {
   if (std::exchange(input_note_, note) != note) line_up(Commons::kToRecord);
 }
 
+// Linux would reset a peer that writes to a closed connection at once. This first lets it read its replies.
 void Connection::drop_input() {
   read_ = input_.end();
   if (input_.empty()) return;
+  if (output_.empty() && commons_.now - progressed_ >= kRefuseInputAfter) abort(EPIPE);
   consume(input_.size());
   record_within(Commons::kSoon);
 }
@@ -207,10 +210,9 @@ void Connection::shut_down() {
 void Connection::close() {
   shut_down();
   status_.ending = Ending::kClosed;
-
+  progressed_ = commons_.now;
   drop_input();
   line_up(Commons::kToTell);
-  progressed_ = commons_.now;
   watch_at(commons_.now + kOutputLookInterval);
 }
 

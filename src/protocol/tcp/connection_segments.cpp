@@ -26,6 +26,7 @@ constexpr Duration kLongestNarrow = 50ms;
 constexpr uint16_t kDefaultMss = 536;
 constexpr uint16_t kSynWindow = 0xffff;
 constexpr uint32_t kOutOfWindow = 1 << 30;
+constexpr uint32_t kBehindCookie = 64;
 
 }  // namespace
 
@@ -262,11 +263,15 @@ void Connection::send_ack() {
 }
 
 // With a byte that the peer already has, since Linux rations its answers to empty segments.
+//
+// A dialled peer that uses SYN cookies may lack the handshake's last ACK, and then takes this for it. With an
+// older number, it can neither pass for a cookie nor draw a reset that the socket would believe.
 void Connection::send_probe() {
   const uint32_t ack = earlier(CCR_SHARED(gate_->kernel_ack), gate_->ack_limit);
   const uint32_t edge = earlier(CCR_SHARED(gate_->kernel_edge), gate_->edge_limit);
   CCR_SHARED(gate_->sent_edge) = edge;
-  send({gate_->first_unacked - 1, ack, 1, window_field(ack, edge, own_scale()), kAck});
+  const uint32_t said_ack = is_outbound(id_) ? ack - kBehindCookie : ack;
+  send({gate_->first_unacked - 1, said_ack, 1, window_field(ack, edge, own_scale()), kAck});
 }
 
 void Connection::send(const Header& header) {

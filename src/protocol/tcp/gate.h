@@ -77,6 +77,7 @@ CCR_GATE_FUNCTION int is_stalled(struct Gate* gate, __u32 ack, __u64 now_ns) {
 // For a segment of the socket's. It changes the header to what may be said.
 CCR_GATE_FUNCTION enum Verdict pass_leaving(struct Gate* gate, struct Header* header, __u64 now_ns) {
   if (!CCR_SHARED(gate->is_open) || (header->flags & (kSyn | kFin | kRst)) != 0) return kSwallow;
+  if (!CCR_SHARED(gate->is_heard) && header->length != 0) return kSwallow;  // the owner does the probing
   const __u32 end = header->seq + header->length;
   const __u32 wanted = header->ack;
   if (is_after(end, gate->sent_end)) gate->sent_end = end;
