@@ -14,6 +14,7 @@ from harness.control import Control
 from harness.etcd import MEMBERS, READY, client_urls, member_command
 from harness.fleet.daemons import COMPACTION, apply
 from harness.processes import Command, Process, program, run
+from harness.sandbox import mount_private_memory
 from harness.usage import children
 
 ETCD_PORT = 6000
@@ -39,9 +40,12 @@ class Crowd:
         racks: int,
         tls: bool,
         gateways_per_rack: int = 2,
+        like_a_fleet: bool = False,
     ) -> None:
+        """With `like_a_fleet` each host has a file system to itself, and each rack's last is for standbys."""
         self._scope, self._binaries, self._logs, self._racks = scope, binaries, logs, racks
         self._data = data
+        self._primary_hosts = hosts - racks if like_a_fleet else hosts
         self._block = 64 + os.getpid() % 128
         secret = data / "secret"
         secret.touch(0o600)
@@ -52,6 +56,9 @@ class Crowd:
             self._start("gateway", index, f"--bind={self._address(1, index)}")
             for index in range(racks * gateways_per_rack)
         ]
+        for index in range(hosts if like_a_fleet else 0):
+            mount_private_memory(scope, data / f"host{index}")
+        roles = ["--roles=primary,witness"], ["--roles=standby"]
         self.hosts = [
             self._start(
                 "host",
@@ -59,6 +66,7 @@ class Crowd:
                 f"--listen={self._address(10, index)}:{HOST_PORT}",
                 f"--data={data}/host{index}",
                 "--overcommit",
+                *(roles[index >= self._primary_hosts] if like_a_fleet else []),
             )
             for index in range(hosts)
         ]
@@ -71,7 +79,7 @@ class Crowd:
         workloads: dict[str, dict[str, object]] = {
             f"kv{number:04}": {
                 "port": FIRST_PORT + number,
-                **({"primary": f"host{number % len(self.hosts)}"} if self._racks > 1 else {}),
+                **({"primary": f"host{number % self._primary_hosts}"} if self._racks > 1 else {}),
                 **places,
             }
             for number in numbers
@@ -80,7 +88,7 @@ class Crowd:
 
     def address_of(self, number: int) -> tuple[str, int]:
         """Of that workload, at one of its rack's gateways."""
-        rack = number % len(self.hosts) % self._racks
+        rack = number % self._primary_hosts % self._racks
         turn = number // self._racks % (len(self.gateways) // self._racks)
         return self._address(1, rack + turn * self._racks), FIRST_PORT + number
 
@@ -98,14 +106,14 @@ class Crowd:
         return sum(len(os.listdir(f"/proc/{pid}/task")) + len(children(pid)) for pid in daemons)
 
     def count_etcd_calls(self) -> float:
-        """So far, or 0 with TLS."""
-        calls = 0.0
-        for address in re.findall(r"http://([^,]+)", self.control.etcd):
-            with closing(HTTPConnection(address, timeout=10)) as link:
-                link.request("GET", "/metrics")
-                page = link.getresponse().read().decode()
-            calls += sum(map(float, re.findall(r"^grpc_server_started_total{.*} (\S+)$", page, re.MULTILINE)))
-        return calls
+        return self._sum_etcd_metric("grpc_server_started_total")
+
+    def count_etcd_bytes(self) -> float:
+        """Of its answers, before JSON."""
+        return self._sum_etcd_metric("etcd_network_client_grpc_sent_bytes_total")
+
+    def count_etcd_elections(self) -> float:
+        return self._sum_etcd_metric("etcd_server_leader_changes_seen_total") / len(self.etcd)
 
     def revisions(self, folder: str) -> dict[str, int]:
         """Of each key in that folder of etcd, which must not have TLS."""
@@ -126,6 +134,16 @@ class Crowd:
     def check(self) -> None:
         for process in [*self.etcd, *self.hosts, *self.gateways]:
             process.check()
+
+    def _sum_etcd_metric(self, name: str) -> float:
+        """So far, or 0 with TLS."""
+        total = 0.0
+        for address in re.findall(r"http://([^,]+)", self.control.etcd):
+            with closing(HTTPConnection(address, timeout=10)) as link:
+                link.request("GET", "/metrics")
+                page = link.getresponse().read().decode()
+            total += sum(map(float, re.findall(rf"^{name}(?:{{.*}})? (\S+)$", page, re.MULTILINE)))
+        return total
 
     def _kill_hosts(self) -> None:
         """One by one, each would make the others fail over."""

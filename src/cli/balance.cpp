@@ -14,7 +14,9 @@ bool belongs_on(const HostInfo& host, const protocol::Spec& spec, Role role) {
   if (host.draining || !host.has_role(role)) return false;
   if (const std::string& named = control::preferred_host(spec, role); !named.empty())
     return host.name == named;
-  return (spec.rack.empty() || host.rack == spec.rack) && !Placement::named_by(spec).has(host.name);
+  const bool keeps_out = spec.survives_rack && role == Role::kWitness;
+  return (spec.rack.empty() || (host.rack == spec.rack) != keeps_out) &&
+         !Placement::named_by(spec).has(host.name);
 }
 
 // It evens out one role after another. A copy may push aside one of a later role, and never one of an

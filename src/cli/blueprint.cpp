@@ -84,6 +84,12 @@ void declare_workload_flags(CLI::App& app, Spec& spec) {
   add_name(app, "--primary", spec.preferred_primary, "The host to run it on");
   add_name(app, "--standby", spec.preferred_standby, "The host for its copy in memory");
   add_name(app, "--witness", spec.preferred_witness, "The host for its copy on disk");
+  add_parsed(app, "--survive", "WHAT", "host (the default), or rack: each reply waits for a disk in another",
+             [&spec](const std::string& text) -> Result<> {
+               if (text != "host" && text != "rack") return fail("'{}' is neither host nor rack", text);
+               spec.survives_rack = text == "rack";
+               return {};
+             });
   add_parsed(app, "--epoch", "MODE", "adaptive (the default), or for example fixed:25ms",
              [&spec](const std::string& text) {
                return parse_epoch(text).map([&](uint64_t length) { spec.fixed_epoch_ns = length; });

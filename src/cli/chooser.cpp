@@ -4,6 +4,7 @@
 
 #include "base/hash.h"
 #include "cli/cpu_flags.h"
+#include "cli/rack_survival.h"
 #include "cli/survey.h"
 #include "control/ranking.h"
 
@@ -90,6 +91,7 @@ Result<std::vector<HostInfo>> PrimaryChooser::candidates(std::vector<HostInfo> h
                                                          const std::vector<directory::GatewayInfo>& gateways,
                                                          const Spec& spec, uint64_t usable_features) {
   for (HostInfo& host : hosts) host.primaries = std::max(host.primaries, expected_primaries_[host.name]);
+  if (spec.survives_rack) CCR_TRY(check_racks(spec, hosts));
   std::vector<HostInfo> best;
   Result<> first_problem;
   for (const HostInfo& host : CCR_TRY(hosts_with_room(hosts, spec, Role::kPrimary, {}))) {

@@ -151,7 +151,16 @@ class GatewayCommand : public DaemonCommand {
     required(add_name(*app, "--name", options_.name, "Unique in the cluster"));
     required(
         app->add_option("--bind", options_.bind, "Where it serves every workload's port")->type_name("ADDR"));
-    app->add_option("--rack", options_.rack, "Serve only the workloads that were created in this rack");
+    app->add_option_function<std::vector<std::string>>(
+           "--rack",
+           [this](std::vector<std::string> racks) {
+             for (std::string& rack : racks) CLI::detail::trim(rack);
+             options_.rack = fmt::to_string(fmt::join(racks, ","));
+           },
+           "Serve only the workloads that were created in these racks")
+        ->type_name("RACK,...")
+        ->delimiter(',')
+        ->allow_extra_args(false);
     add_path(*app, "--data", options_.data, "DIR", "Where it remembers forced recoveries across a restart")
         ->envname("STATE_DIRECTORY");
     app->add_option("--proxy-from", proxies_, "Load balancers, which name each client in a PROXY header")

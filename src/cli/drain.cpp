@@ -50,11 +50,13 @@ Result<> check_undisputed(const Record& record) {
 // move of the host's own may have come between.
 class Evacuation {
  public:
-  Evacuation(const Cluster& cluster, const std::string& host) : cluster_(cluster), host_(host) {}
+  Evacuation(const Cluster& cluster, const std::string& host, Protection protection)
+      : cluster_(cluster), host_(host), protection_(protection) {}
 
   Result<bool> step(const WorkloadStatus& status) {
     const Record& record = status.record;
-    const bool is_in_sync = status.is(control::State::kProtected) || status.report.in_sync;
+    const bool is_in_sync = status.is(control::State::kProtected) || status.report.in_sync ||
+                            (protection_ == Protection::kMayLackStandby && lacks_only_standby(status));
     std::vector<protocol::Member> movable = copies_on(record, host_);
     // A laggard protects nothing, and may be why the workload is not in sync.
     std::erase_if(movable, [&](const protocol::Member& copy) {
@@ -67,10 +69,12 @@ class Evacuation {
     if (++requests_ > kMaxRequests)
       return fail("the {} of {} has not moved: {}", name_of(copy.role), record.spec.name, refusal_);
     const std::vector<directory::HostInfo> hosts = CCR_TRY(cluster_.directory->hosts());
-    CCR_TRY(check_room(hosts, {record}, host_));
+    CCR_TRY(check_room(hosts, {record}, host_, protection_));
     const control::Client primary = cluster_.host(record.primary.address);
-    const Result<> asked = copy.role == Role::kPrimary
-                               ? primary.switchover(record.spec.id)
+    const bool has_no_place = copy.role == Role::kStandby && !check_room(hosts, {record}, host_);
+    const Result<> asked = copy.role == Role::kPrimary ? primary.switchover(record.spec.id)
+                           : has_no_place
+                               ? primary.evict(record.spec.id, copy.id, "its host is being drained")
                                : primary.replace(record.spec.id, copy.role, "", copy.id);
     refusal_ = asked ? "each attempt failed; see `ccr events`" : asked.error().message;
     next_request_ = Clock::now() + kRetryInterval;
@@ -80,6 +84,7 @@ class Evacuation {
  private:
   const Cluster& cluster_;
   const std::string& host_;
+  const Protection protection_;
   Time next_request_{};
   int requests_ = 0;
   std::string refusal_;
@@ -93,6 +98,9 @@ class DrainCommand : public ClusterCommand {
     required(add_name(*app, "NAME", host_, "A host's, or else a gateway's"));
     app->add_flag("--gateway", gateway_, "The gateway, if a host has the same name");
     app->add_flag("--undo", undo_, "Let it take copies or connections again");
+    app->add_flag_callback(
+        "--unprotected", [this] { protection_ = Protection::kMayLackStandby; },
+        "Where no host has room for a standby, go on without one");
     add_number(*app, "--parallel", parallel_, 1, 256, "How many workloads move at once (4)");
     return app;
   }
@@ -111,7 +119,7 @@ class DrainCommand : public ClusterCommand {
     }
     if (!undo_) {
       for (const Record& record : records) CCR_TRY(check_undisputed(record));
-      CCR_TRY(check_room(hosts, records, host_));
+      CCR_TRY(check_room(hosts, records, host_, protection_));
     }
     CCR_TRY(cluster.directory->set_draining(host_, !undo_));
     for (const directory::HostInfo& host : hosts) {
@@ -146,7 +154,7 @@ class DrainCommand : public ClusterCommand {
         const Result<> moved = evacuate(cluster, records[index]);
         return moved || cluster.directory->is_deleted(records[index].spec.id) == true ? Result<>() : moved;
       }));
-      const Remains remains = CCR_TRY(find_remains(cluster, host_));
+      const Remains remains = CCR_TRY(find_remains(cluster, host_, protection_));
       // A copy that is filled looks like a spare for the moment until it is recorded.
       const bool is_clear = records.empty() && remains.awaited.empty();
       if (std::exchange(was_clear, is_clear) && is_clear) return {};
@@ -160,13 +168,13 @@ class DrainCommand : public ClusterCommand {
 
   Result<> evacuate(const Cluster& cluster, const Record& record) const {
     if (record.is_halted_by_guest()) CCR_TRY(suspend(cluster, record.spec));
-    Evacuation evacuation(cluster, host_);
+    Evacuation evacuation(cluster, host_, protection_);
     const WorkloadStatus status =
         CCR_TRY(await(cluster, record.spec, "protected away from " + host_,
                       [&](const WorkloadStatus& now) { return evacuation.step(now); }));
     const control::PrimaryReport& report = status.report;
     say("{} is {}: primary {}, standby {}, witness {}{}", record.spec.name, name_of(report.state),
-        status.record.primary.host, report.standby, report.witness,
+        status.record.primary.host, report.standby.empty() ? "none" : report.standby, report.witness,
         report.reason.empty() ? "" : " (" + report.reason + ")");
     return {};
   }
@@ -174,6 +182,7 @@ class DrainCommand : public ClusterCommand {
   std::string host_;
   bool gateway_ = false;
   bool undo_ = false;
+  Protection protection_ = Protection::kKept;
   size_t parallel_ = 4;
 };
 

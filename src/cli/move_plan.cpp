@@ -75,6 +75,14 @@ Placement Placement::of(const protocol::Record& record) {
   return {record.primary.host, standby != nullptr ? standby->host : "", is_far ? witness->host : ""};
 }
 
+Placement Placement::of(const protocol::Record& record, const Placement& wanted) {
+  Placement placement = of(record);
+  if (record.spec.survives_rack && wanted.witness != record.primary.host &&
+      std::ranges::count(record.witnesses(), wanted.witness, &protocol::Member::host) > 0)
+    placement.witness = wanted.witness;
+  return placement;
+}
+
 Placement Placement::named_by(const protocol::Spec& spec) {
   return {spec.preferred_primary, spec.preferred_standby, spec.preferred_witness};
 }

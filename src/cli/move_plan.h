@@ -16,6 +16,8 @@ struct Placement {
   std::string witness;  // the far one
 
   static Placement of(const protocol::Record& record);
+  // Of two witnesses outside the rack, either may count as the far one.
+  static Placement of(const protocol::Record& record, const Placement& wanted);
   static Placement named_by(const protocol::Spec& spec);
   std::string& operator[](protocol::Role role) { return this->*field(role); }
   const std::string& operator[](protocol::Role role) const { return this->*field(role); }

@@ -18,10 +18,10 @@ class Mover {
 
   Result<bool> step(const WorkloadStatus& status) {
     CCR_TRY(check_new_names(status.record.spec));
-    if (Placement::of(status.record).satisfies(under_way_)) under_way_ = {};
+    if (Placement::of(status.record, under_way_).satisfies(under_way_)) under_way_ = {};
     if (!status.is(control::State::kProtected) && !status.report.in_sync) return false;
     if (status.report.resync) return false;
-    const Placement now = Placement::of(status.record);
+    const Placement now = Placement::of(status.record, wanted_);
     if (now.satisfies(wanted_)) return true;
     if (status.record.dispute.open)
       return fail("`ccr verify` found that the copies of {} differ, so none may move",
@@ -67,7 +67,8 @@ class Mover {
 
   Result<> ask_for_next_move(const protocol::Record& record) {
     const std::vector<directory::HostInfo> hosts = CCR_TRY(cluster_.directory->hosts());
-    const control::Move move = CCR_TRY(plan_moves(record.spec, Placement::of(record), wanted_, hosts)).at(0);
+    const control::Move move =
+        CCR_TRY(plan_moves(record.spec, Placement::of(record, wanted_), wanted_, hosts)).at(0);
     const control::Client primary = cluster_.host(record.primary.address);
     CCR_TRY(move.role == protocol::Role::kPrimary ? primary.switchover(record.spec.id)
                                                   : primary.replace(record.spec.id, move.role, move.target));

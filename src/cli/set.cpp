@@ -7,6 +7,7 @@
 #include "cli/cpu_flags.h"
 #include "cli/flags.h"
 #include "cli/mover.h"
+#include "cli/rack_survival.h"
 #include "cli/survey.h"
 #include "cli/terminal.h"
 #include "cli/upgrade.h"
@@ -47,7 +48,19 @@ tl::unexpected<Error> refuse(const Spec& workload, const std::string& reason) {
 Placement hosts_named_by(const Change& change) { return Placement::named_by(change.applied_to({})); }
 
 bool needs_moves(const Record& record, const Change& change) {
-  return !Placement::of(record).satisfies(hosts_named_by(change));
+  const Placement named = hosts_named_by(change);
+  return !Placement::of(record, named).satisfies(named);
+}
+
+// The host that must take its far witness before it can survive a rack, or "".
+Result<std::string> witness_to_move_first(const Cluster& cluster, const Record& record,
+                                          const Change& change) {
+  const Spec wanted = change.applied_to(record.spec);
+  if (!wanted.survives_rack || record.spec.survives_rack) return "";
+  const std::vector<directory::HostInfo> hosts = CCR_TRY(cluster.directory->hosts());
+  Result<std::string> host =
+      plan_rack_survival(record, wanted, hosts, CCR_TRY(cluster.directory->gateways()));
+  return host ? host : refuse(record.spec, host.error().message);
 }
 
 // The record that follows from a change, or why it may not. The dry run and every swap come through here, so
@@ -59,6 +72,7 @@ Result<Record> with_change(const Cluster& cluster, Record record, Change change)
   if (hosts_named_by(change) != Placement()) CCR_TRY(check_named_hosts(after));
   if (!record.has_notaries()) return refuse(before, std::string(protocol::kIsUnopened));
   if (!record.handed_over.empty()) return refuse(before, record.why_suspended());
+  CCR_TRY(witness_to_move_first(cluster, record, change));
   const Result<> waivable = check_waiver(before, before.cpu_features & change.waived_features);
   if (!waivable && !CCR_TRY(status_of(cluster, before)).is(control::State::kDown))
     return tl::unexpected(waivable.error());
@@ -179,7 +193,8 @@ Result<> check_change(const Cluster& cluster, const Change& change) {
   if (status.is(control::State::kDown) && !status.report.in_sync)
     return refuse(before, "no copy can move while it is down: " + status.report.reason);
   const std::vector<directory::HostInfo> hosts = CCR_TRY(cluster.directory->hosts());
-  const auto moves = plan_moves(after, Placement::of(status.record), hosts_named_by(change), hosts);
+  const auto moves =
+      plan_moves(after, Placement::of(status.record, hosts_named_by(change)), hosts_named_by(change), hosts);
   if (!moves) return refuse(before, moves.error().message);
   return {};
 }
@@ -192,6 +207,10 @@ Result<> change_workload(const Cluster& cluster, const Change& change) {
     before.heap_bytes = change.values.heap_bytes;
     CCR_TRY(upgrade_workload(cluster, running, {before}));
   }
+  // Or replies would wait for that fill.
+  const Record current = CCR_TRY(find_same(cluster, before));
+  const std::string outside = CCR_TRY(witness_to_move_first(cluster, current, rest));
+  if (!outside.empty()) CCR_TRY(move_copies(cluster, before, {.witness = outside}));
   const Record changed = CCR_TRY(record_change(cluster, before, rest));
   const std::string text = describe_differences(before, rest.applied_to(before));
   if (needs_moves(changed, rest) || !text.empty())

@@ -13,6 +13,7 @@ using protocol::Spec;
 
 std::string show_time(uint64_t nanoseconds) { return format_duration(Duration(nanoseconds)); }
 std::string show_epoch(uint64_t length) { return length == 0 ? "adaptive" : "fixed:" + show_time(length); }
+std::string show_survival(bool survives_rack) { return survives_rack ? "rack" : "host"; }
 std::string show_list(const std::vector<std::string>& words) { return fmt::to_string(fmt::join(words, " ")); }
 
 // Those that can change with no new program.
@@ -22,6 +23,7 @@ void for_each_setting(auto visit) {
   visit("epoch", &Spec::fixed_epoch_ns, show_epoch);
   visit("hang-limit", &Spec::hang_limit_ns, show_time);
   visit("client-buffer", &Spec::client_buffer_bytes, format_size);
+  visit("survive", &Spec::survives_rack, show_survival);
   visit("primary", &Spec::preferred_primary, std::identity());
   visit("standby", &Spec::preferred_standby, std::identity());
   visit("witness", &Spec::preferred_witness, std::identity());

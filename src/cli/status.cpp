@@ -4,6 +4,7 @@
 #include "base/stop.h"
 #include "cli/archive_wait.h"
 #include "cli/flags.h"
+#include "cli/jobs.h"
 #include "cli/lost.h"
 #include "cli/queries.h"
 #include "cli/status_view.h"
@@ -16,6 +17,7 @@ namespace {
 
 constexpr Duration kAnswerLimit = 750ms;  // so that a rack's status takes under a second
 constexpr Duration kTurnOfAHost = 5ms;    // at most, since they are asked a few at a time
+constexpr size_t kManyHosts = 100;
 constexpr Duration kWatchInterval = 1s;
 
 // A dead host is listed for as long as a record names it, although its registration has lapsed.
@@ -40,13 +42,14 @@ HostStatus host_status(const directory::HostInfo& listed, const Result<control::
 // Whom to ask, and what they said. A cluster that is well takes one request to each primary's host.
 class Inquiry {
  public:
-  Inquiry(const directory::Listing& listing, const std::vector<directory::HostInfo>& registered)
-      : listing_(listing), registered_(registered) {
+  Inquiry(const directory::Listing& listing, const std::vector<protocol::Record>& chosen,
+          const std::vector<directory::HostInfo>& registered)
+      : listing_(listing), chosen_(chosen), registered_(registered) {
     const std::set<std::string> alive = addresses_of(registered);
-    for (const protocol::Lookup& stored : listing.readable) {
-      add_host(stored.record.primary.address);
+    for (const protocol::Record& record : chosen) {
+      add_host(record.primary.address);
       // Such a host may use up all the time, so the others cannot wait for their turn.
-      if (!alive.contains(stored.record.primary.address)) look_into(stored.record);
+      if (!alive.contains(record.primary.address)) look_into(record);
     }
   }
 
@@ -64,11 +67,11 @@ class Inquiry {
     for (Duration left = kAnswerLimit;
          left > kAnswerLimit / 2 && survey.extend(cluster, hosts_, notaries_, left);
          left = std::min<Duration>(deadline - Clock::now(), kAnswerLimit)) {
-      for (const protocol::Lookup& stored : listing_.readable) {
-        if (is_throttled(stored.record, survey.reports)) hosts_.merge(addresses_in(stored.record));
-        if (is_confirmed(stored.record, survey.reports)) continue;
-        look_into(stored.record);
-        look_into(record_in_force(stored.record, survey));
+      for (const protocol::Record& stored : chosen_) {
+        if (is_throttled(stored, survey.reports)) hosts_.merge(addresses_in(stored));
+        if (is_confirmed(stored, survey.reports)) continue;
+        look_into(stored);
+        look_into(record_in_force(stored, survey));
       }
       if (!is_searching_) continue;
       const auto unlisted = unlisted_workloads(listing_, survey);
@@ -85,6 +88,7 @@ class Inquiry {
   }
 
   const directory::Listing& listing_;
+  const std::vector<protocol::Record>& chosen_;
   const std::vector<directory::HostInfo>& registered_;
   std::set<std::string> hosts_;
   std::set<std::string> notaries_;
@@ -104,6 +108,8 @@ class StatusCommand : public QueryCommand {
     CLI::App* app = add_command(parent, "status", "Show each workload's state, problems first",
                                 "  ccr status --watch\n  ccr status book --json\n  ccr status --hosts");
     add_name(*app, "WORKLOAD", name_, "Only this one");
+    app->add_option("--rack", rack_, "Only this rack's")->excludes("WORKLOAD");
+    app->add_flag("--all", all_, "List every workload, also of a large fleet");
     app->add_flag("--json", json_, "Print JSON");
     app->add_flag("--hosts", hosts_, "Show hosts and gateways, with their links and versions");
     app->add_flag("--watch", watch_, "Repeat every second");
@@ -139,7 +145,8 @@ class StatusCommand : public QueryCommand {
 
   Result<std::string> look(const Ask& ask) {
     code_ = kUnknown;
-    const Json query{{"command", "status"}, {"workload", name_}, {"hosts", hosts_}, {"json", json_}};
+    const Json query{{"command", "status"}, {"workload", name_}, {"hosts", hosts_},
+                     {"json", json_},       {"rack", rack_},     {"all", all_}};
     const Json answer = CCR_TRY(ask(query));
     return reading_json("the status", [&]() -> Result<std::string> {
       std::string text = json_ ? json_text(answer.at("shown"), watch_ ? -1 : 2) + "\n"
@@ -150,6 +157,8 @@ class StatusCommand : public QueryCommand {
   }
 
   std::string name_;
+  std::string rack_;
+  bool all_ = false;
   bool json_ = false;
   bool hosts_ = false;
   bool watch_ = false;
@@ -159,22 +168,40 @@ class StatusCommand : public QueryCommand {
 
 }  // namespace
 
-Result<Overview> take_overview(const Cluster& cluster, const std::string& name, bool with_hosts) {
-  const directory::Listing listing = CCR_TRY(chosen_records(cluster, name));
+Result<Overview> take_overview(const Cluster& cluster, const std::string& name, bool with_hosts,
+                               const std::string& rack) {
+  Result<directory::Listing> listed_records;
+  Result<std::vector<directory::HostInfo>> listed_hosts;
+  in_parallel(2, name.empty() ? 2 : 1, [&](size_t part) {
+    if (part == 0) listed_records = chosen_records(cluster, name);
+    if (part == 1 && (name.empty() || listed_records)) listed_hosts = cluster.directory->hosts();
+  });
+  const directory::Listing listing = CCR_TRY(std::move(listed_records));
+  const std::vector<directory::HostInfo> registered = CCR_TRY(std::move(listed_hosts));
   std::vector<protocol::Record> records(listing.readable.size());
   std::ranges::transform(listing.readable, records.begin(), &protocol::Lookup::record);
   const bool seeks_lost = name.empty() || records.empty();
-  const std::vector<directory::HostInfo> registered = CCR_TRY(cluster.directory->hosts());
+  std::set<std::string> suspects;
+  if (seeks_lost)
+    suspects = records.empty() ? addresses_of(registered) : hosts_with_unrecorded_copies(registered, records);
+  const auto is_elsewhere = [&](const std::string& other) { return !rack.empty() && other != rack; };
+  std::erase_if(records, [&](const protocol::Record& record) { return is_elsewhere(record.spec.rack); });
+  if (records.empty() && !rack.empty() &&
+      std::ranges::count(registered, rack, &directory::HostInfo::rack) == 0)
+    return fail("no workload and no running host is in a rack named {}", rack);
   std::map<std::string, directory::HostInfo> listed;
   if (with_hosts) listed = known_hosts(registered, records);
+  for (const directory::HostInfo& host : registered) {
+    if (is_elsewhere(host.rack)) listed.erase(host.name);
+  }
 
-  Inquiry inquiry(listing, registered);
-  if (seeks_lost)
-    inquiry.search(records.empty() ? addresses_of(registered)
-                                   : hosts_with_unrecorded_copies(registered, records));
+  Inquiry inquiry(listing, records, registered);
+  if (seeks_lost) inquiry.search(suspects);
   for (const directory::HostInfo& host : registered) {
     // A registration lags, so only the host itself can say that it keeps no folder of this workload.
-    if (host.unusable > 0 || !name.empty()) inquiry.add_host(host.address);
+    const bool is_far_off =
+        registered.size() > kManyHosts && !records.empty() && host.rack != records[0].spec.rack;
+    if (host.unusable > 0 || (!name.empty() && !is_far_off)) inquiry.add_host(host.address);
   }
   for (const auto& [key, host] : listed) inquiry.add_host(host.address);
   const Survey survey = inquiry.run(cluster);
@@ -183,6 +210,7 @@ Result<Overview> take_overview(const Cluster& cluster, const std::string& name, 
 
   std::vector<WorkloadStatus> workloads;
   if (seeks_lost) workloads = CCR_TRY(lost_workloads(cluster, listing, survey, name));
+  std::erase_if(workloads, [&](const WorkloadStatus& lost) { return is_elsewhere(lost.record.spec.rack); });
   if (!name.empty() && records.empty() && workloads.empty())
     return fail("there is no workload named {}", name);
   const protocol::SharedDisks shared = directory::shared_disks(registered);
@@ -191,6 +219,7 @@ Result<Overview> take_overview(const Cluster& cluster, const std::string& name, 
     const std::vector<protocol::Member> both = status.record.witnesses();
     status.shares_disk = both.size() == 2 && shared.join(both[0].host, both[1].host);
     status.is_unknown = may_be_running(status.record, reports, registered);
+    status.survives = survival_of(status, registered);
   }
   std::vector<HostStatus> hosts;
   hosts.reserve(listed.size());
@@ -199,22 +228,30 @@ Result<Overview> take_overview(const Cluster& cluster, const std::string& name, 
   for (WorkloadStatus& status : workloads) status.unserved = find_gateway_faults(status, gateways);
   for (WorkloadStatus& status : workloads) name_kept_witnesses(status, registered);
   std::vector<std::string> refused = notary::old_daemons(registered, gateways);
-  return Overview{std::move(workloads), std::move(hosts), std::move(gateways), std::move(refused)};
+  std::vector<RackStatus> racks;
+  if (name.empty()) racks = sum_up_racks(workloads, registered);
+  std::erase_if(racks, [&](const RackStatus& one) { return is_elsewhere(one.name); });
+  std::erase_if(gateways,
+                [&](const directory::GatewayInfo& one) { return !rack.empty() && !one.serves_racks(rack); });
+  return Overview{std::move(workloads), std::move(hosts), std::move(gateways), std::move(refused),
+                  std::move(racks)};
 }
 
 Result<Json> answer_status(const Cluster& cluster, const Json& query) {
   const bool with_hosts = query.at("hosts");
-  const auto [workloads, hosts, gateways, refused] =
-      CCR_TRY(take_overview(cluster, query.at("workload"), with_hosts));
+  const auto [workloads, hosts, gateways, refused, racks] =
+      CCR_TRY(take_overview(cluster, query.at("workload"), with_hosts, query.value("rack", "")));
   Json shown;
   if (query.at("json")) {
     if (with_hosts) shown = daemons_json(hosts, gateways);
     shown["workloads"] = workloads_json(workloads);
+    if (!racks.empty()) shown["racks"] = racks_json(racks);
     if (!refused.empty()) shown["refused"] = refused;
   } else {
     shown = with_hosts
                 ? hosts_text(hosts, gateways)
-                : workloads_text(workloads, to_seconds(std::chrono::system_clock::now().time_since_epoch()));
+                : workloads_text(workloads, to_seconds(std::chrono::system_clock::now().time_since_epoch()),
+                                 racks, query.value("all", false));
     if (!refused.empty())
       shown =
           fmt::format("{}{} {}\n", shown.get<std::string>(), notary::kRefusedOn, fmt::join(refused, ", "));

@@ -10,9 +10,11 @@ struct Overview {
   std::vector<HostStatus> hosts;  // only if asked for
   std::vector<directory::GatewayInfo> gateways;
   std::vector<std::string> refused;  // daemons that are too old
+  std::vector<RackStatus> racks{};   // unless it is of one workload
 };
 
-// Of one workload, unless `name` is empty.
-Result<Overview> take_overview(const Cluster& cluster, const std::string& name, bool with_hosts);
+// Of one workload, unless `name` is empty, and of one rack likewise.
+Result<Overview> take_overview(const Cluster& cluster, const std::string& name, bool with_hosts,
+                               const std::string& rack = "");
 
 }  // namespace ccr::cli

@@ -17,6 +17,8 @@ using control::PrimaryReport;
 using control::State;
 
 constexpr double kNearlyFull = 0.8;  // as in the alert rules
+constexpr size_t kLargeFleet = 100;  // workloads
+constexpr size_t kMostListed = 20;   // of those
 
 Json name_or_null(const std::string& host) { return host.empty() ? Json() : Json(host); }
 std::string or_dash(const std::string& text) { return text.empty() ? "-" : text; }
@@ -74,14 +76,14 @@ double heap_share(const WorkloadStatus& status) {
          static_cast<double>(std::max<uint64_t>(status.record.spec.heap_bytes, 1));
 }
 
-std::string_view state_name(const WorkloadStatus& status) {
-  return status.is_unknown ? "unknown" : name_of(status.report.state);
+const char* name_of(Survival survival) {
+  return survival == Survival::kRack ? "rack" : survival == Survival::kHost ? "host" : "nothing";
 }
 
 Row workload_row(const WorkloadStatus& status) {
   const PrimaryReport& report = status.report;
   Row row{status.record.spec.name,
-          std::string(state_name(status)),
+          std::string(status.state_name()),
           (status.record.spec.has_address()
                ? net::Address{status.record.spec.ip(), status.record.spec.port}.text()
                : std::to_string(status.record.spec.port)),
@@ -98,7 +100,8 @@ Row workload_row(const WorkloadStatus& status) {
        format_byte_rate(report.dirty_bytes_per_second), format_bit_rate(report.wire_bytes_per_second),
        sends ? fmt::format("{:.1f}x", report.dirty_bytes_per_second / report.wire_bytes_per_second) : "-",
        fmt::format("{:.0f}", report.faults_per_second),
-       report.heap_used_bytes > 0 ? fmt::format("{:.0f}%", 100 * heap_share(status)) : "-"});
+       report.heap_used_bytes > 0 ? fmt::format("{:.0f}%", 100 * heap_share(status)) : "-",
+       name_of(status.survives)});
   return row;
 }
 
@@ -108,6 +111,8 @@ std::vector<std::string> remarks(const WorkloadStatus& status, double unix_now) 
   std::vector<std::string> lines;
   if (!report.reason.empty())
     lines.push_back(report.reason + cpu_advice(report.reason, "run ccr set " + status.record.spec.name));
+  if (status.record.spec.survives_rack && status.is_releasing() && status.survives != Survival::kRack)
+    lines.emplace_back("a rack's loss would stop it now: too few of its notaries are up in the others");
   if (!status.awaited.empty()) {
     lines.push_back(fmt::format("waits for {}; if that is in vain, see `ccr recover {} --dry-run`",
                                 fmt::join(status.awaited, ", "), status.record.spec.name));
@@ -143,7 +148,7 @@ std::vector<std::string> remarks(const WorkloadStatus& status, double unix_now) 
 std::string summary(const std::vector<WorkloadStatus>& workloads) {
   std::vector<std::string> counts;
   for (const std::string_view state : {"down", "unknown", "holding", "unprotected", "protected"}) {
-    const auto count = std::ranges::count(workloads, state, state_name);
+    const auto count = std::ranges::count(workloads, state, &WorkloadStatus::state_name);
     if (count > 0) counts.push_back(fmt::format("{} {}", count, state));
   }
   const auto is_unserved = [](const WorkloadStatus& status) { return !status.unserved.empty(); };
@@ -179,6 +184,35 @@ std::string table(const std::vector<Row>& rows, const std::vector<std::vector<st
     for (const std::string& remark : remarks[index]) text += "    " + one_line(remark) + "\n";
   }
   return text;
+}
+
+std::string racks_text(const std::vector<RackStatus>& racks) {
+  if (racks.empty()) return "";
+  std::vector<Row> rows{{"RACK", "HOSTS", "WORKLOADS", "DOWN", "HOLDING", "UNPROTECTED", "SURVIVE-RACK",
+                         "ROOM FOR THE DEATH OF"}};
+  const auto hosts = [](size_t count, const char* role) {
+    return fmt::format("{} {} host{}", count, role, count == 1 ? "" : "s");
+  };
+  for (const RackStatus& rack : racks) {
+    Row& row = rows.emplace_back(1, or_dash(rack.name));
+    for (const size_t count : {rack.hosts, rack.workloads, rack.states.at("down") + rack.states.at("unknown"),
+                               rack.states.at("holding"), rack.states.at("unprotected"), rack.surviving_rack})
+      row.push_back(std::to_string(count));
+    row.push_back(rack.workloads == 0
+                      ? "-"
+                      : hosts(rack.primary_deaths, "primary") + ", " + hosts(rack.standby_deaths, "standby"));
+  }
+  return fmt::format("{}\n\n", fmt::join(align(rows), "\n"));
+}
+
+bool is_well(const WorkloadStatus& status) {
+  return status.is(State::kProtected) && status.report.waits.long_waits.empty() &&
+         std::ranges::none_of(status.report.archives, &control::ArchiveReport::is_late);
+}
+
+bool is_in_trouble(const WorkloadStatus& status) {
+  return !is_well(status) || !status.unserved.empty() || !status.report.throttled.empty() ||
+         (status.record.spec.survives_rack && status.survives != Survival::kRack);
 }
 
 std::string gateways_text(const std::vector<directory::GatewayInfo>& gateways) {
@@ -236,10 +270,13 @@ std::vector<std::string> find_gateway_faults(const WorkloadStatus& status,
 Json workloads_json(const std::vector<WorkloadStatus>& workloads) {
   Json list = Json::array();
   for (const WorkloadStatus& status : workloads) {
-    const auto& [record, report, epoch, unusable, is_unknown, awaited, unserved, shares_disk] = status;
+    const auto& [record, report, epoch, unusable, is_unknown, awaited, unserved, shares_disk, survives] =
+        status;
     Json entry = report;
     entry.update({{"name", record.spec.name},
-                  {"state", state_name(status)},
+                  {"state", status.state_name()},
+                  {"rack", name_or_null(record.spec.rack)},
+                  {"survives", name_of(survives)},
                   {"address", name_or_null(record.spec.address)},
                   {"port", record.spec.port},
                   {"ports", record.spec.ports()},
@@ -266,20 +303,48 @@ Json workloads_json(const std::vector<WorkloadStatus>& workloads) {
   return list;
 }
 
-std::string workloads_text(std::vector<WorkloadStatus> workloads, double unix_now) {
+Json racks_json(const std::vector<RackStatus>& racks) {
+  Json list = Json::array();
+  for (const RackStatus& rack : racks) {
+    list.push_back({{"name", name_or_null(rack.name)},
+                    {"hosts", rack.hosts},
+                    {"workloads", rack.workloads},
+                    {"states", rack.states},
+                    {"survive_rack", rack.surviving_rack},
+                    {"room_for_primary_deaths", rack.primary_deaths},
+                    {"room_for_standby_deaths", rack.standby_deaths}});
+  }
+  return list;
+}
+
+std::string workloads_text(std::vector<WorkloadStatus> workloads, double unix_now,
+                           const std::vector<RackStatus>& racks, bool lists_all) {
   if (workloads.empty()) return "No workloads. `ccr create` starts one.\n";
+  const std::string sums = racks_text(racks) + summary(workloads) + "\n";
+  const bool is_brief = !lists_all && racks.size() > 1 && workloads.size() > kLargeFleet;
+  if (is_brief) std::erase_if(workloads, std::not_fn(is_in_trouble));
   std::ranges::sort(workloads, {}, [](const WorkloadStatus& status) {
     return std::tuple(status.report.state, status.unserved.empty(), status.report.waits.long_waits.empty(),
-                      status.report.throttled.empty(), status.record.spec.name);
+                      status.report.throttled.empty(), std::string_view(status.record.spec.name));
   });
+  std::string left_out;
+  if (is_brief) {
+    const size_t more = workloads.size() - std::min(workloads.size(), kMostListed);
+    workloads.resize(workloads.size() - more);
+    left_out = fmt::format("{}; --rack or --all lists every workload.\n\n",
+                           more > 0            ? fmt::format("{} more are in trouble", more)
+                           : workloads.empty() ? "All are well"
+                                               : "The others are well");
+    if (workloads.empty()) return left_out + sums;
+  }
   std::vector<Row> rows{{"NAME", "STATE", "PORT", "PRIMARY", "STANDBY", "WITNESSES", "REPLY-P99", "HOLD-P99",
-                         "BUSY", "EPOCH", "DIRTY", "LINK", "RATIO", "FAULTS/S", "HEAP"}};
+                         "BUSY", "EPOCH", "DIRTY", "LINK", "RATIO", "FAULTS/S", "HEAP", "SURVIVES"}};
   std::vector<std::vector<std::string>> all_remarks;
   for (const WorkloadStatus& status : workloads) {
     rows.push_back(workload_row(status));
     all_remarks.push_back(remarks(status, unix_now));
   }
-  return table(rows, all_remarks) + "\n" + summary(workloads) + "\n";
+  return table(rows, all_remarks) + "\n" + left_out + sums;
 }
 
 Json daemons_json(const std::vector<HostStatus>& hosts, std::vector<directory::GatewayInfo> gateways) {
@@ -320,9 +385,7 @@ int monitoring_code(const std::vector<WorkloadStatus>& workloads) {
   for (const WorkloadStatus& status : workloads) {
     if (status.is_unknown) continue;
     if (!status.unserved.empty()) return 2;
-    const bool is_well = status.is(State::kProtected) && status.report.waits.long_waits.empty() &&
-                         std::ranges::none_of(status.report.archives, &control::ArchiveReport::is_late);
-    code = std::max(code, is_well ? 0 : status.is_releasing() ? 1 : 2);
+    code = std::max(code, is_well(status) ? 0 : status.is_releasing() ? 1 : 2);
   }
   return code < 2 && std::ranges::any_of(workloads, &WorkloadStatus::is_unknown) ? kUnknown : code;
 }

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/json.h"
-#include "cli/survey.h"
+#include "cli/survival.h"
 
 namespace ccr::cli {
 
@@ -17,7 +17,10 @@ std::vector<std::string> find_gateway_faults(const WorkloadStatus& status,
                                              const std::vector<directory::GatewayInfo>& gateways);
 
 Json workloads_json(const std::vector<WorkloadStatus>& workloads);
-std::string workloads_text(std::vector<WorkloadStatus> workloads, double unix_now);  // problems first
+Json racks_json(const std::vector<RackStatus>& racks);
+// Problems first. Of a large fleet with several racks it lists only the worst, unless it `lists_all`.
+std::string workloads_text(std::vector<WorkloadStatus> workloads, double unix_now,
+                           const std::vector<RackStatus>& racks = {}, bool lists_all = false);
 
 Json daemons_json(const std::vector<HostStatus>& hosts, std::vector<directory::GatewayInfo> gateways);
 std::string hosts_text(std::vector<HostStatus> hosts, const std::vector<directory::GatewayInfo>& gateways);

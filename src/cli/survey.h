@@ -10,16 +10,20 @@
 
 namespace ccr::cli {
 
+enum class Survival : uint8_t { kNothing, kHost, kRack };
+
 struct WorkloadStatus {
   protocol::Record record;
   control::PrimaryReport report;  // if no primary reports: `down`, why, and the record's replicas
   uint64_t epoch = 0;
-  std::vector<std::string> unusable;    // a line on each of its files that a host keeps, but cannot use
-  bool is_unknown = false;              // only `ccr status` says so, in place of `down`
-  std::vector<std::string> awaited{};   // the hosts without which it cannot go on
-  std::vector<std::string> unserved{};  // what keeps clients from a primary that runs
-  bool shares_disk = false;             // its two witnesses are on one
+  std::vector<std::string> unusable;       // a line on each of its files that a host keeps, but cannot use
+  bool is_unknown = false;                 // only `ccr status` says so, in place of `down`
+  std::vector<std::string> awaited{};      // the hosts without which it cannot go on
+  std::vector<std::string> unserved{};     // what keeps clients from a primary that runs
+  bool shares_disk = false;                // its two witnesses are on one
+  Survival survives = Survival::kNothing;  // only `ccr status` finds out
 
+  std::string_view state_name() const { return is_unknown ? "unknown" : name_of(report.state); }
   bool is(control::State state) const { return report.state == state; }
   bool is_protected_but_for_epochs() const { return report.is_protected_but_for_epochs(); }
   bool is_releasing() const { return report.state >= control::State::kUnprotected || report.ended; }

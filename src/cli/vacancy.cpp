@@ -1,5 +1,6 @@
 #include "cli/vacancy.h"
 
+#include "base/units.h"
 #include "cli/archive_wait.h"
 #include "cli/survey.h"
 #include "control/ranking.h"
@@ -13,9 +14,11 @@ using protocol::Record;
 using protocol::Role;
 
 constexpr Duration kReportLimit = 2s;
+constexpr size_t kMostNamesShown = 5;
 
 // Whether that workload may still need a copy on the host.
-Result<Remains> judge_copy(const Cluster& cluster, const protocol::Spec& spec, const std::string& host) {
+Result<Remains> judge_copy(const Cluster& cluster, const protocol::Spec& spec, const std::string& host,
+                           Protection protection) {
   if (CCR_TRY(cluster.directory->is_deleted(spec.id))) return Remains{};
   const Result<WorkloadStatus> status = status_of(cluster, spec);
   if (!status) return fail("it holds a copy of {}, and {}", spec.name, status.error().message);
@@ -23,6 +26,7 @@ Result<Remains> judge_copy(const Cluster& cluster, const protocol::Spec& spec, c
   if (!copies_on(status->record, host).empty() || (report.resync && report.resync->host == host))
     return Remains{fmt::format("a copy of {} is arriving there", spec.name)};
   if (status->is(control::State::kProtected) || report.in_sync) return Remains{};
+  if (protection == Protection::kMayLackStandby && lacks_only_standby(*status)) return Remains{};
   return Remains{fmt::format("it holds a copy of {}, which is {}", spec.name, name_of(report.state)),
                  !report.resync};
 }
@@ -67,6 +71,22 @@ control::Need need_after(const Record& record, const protocol::Member& leaving) 
   return need;
 }
 
+// The copies of one role that have nowhere to go.
+struct Lack {
+  std::string obstacles;  // to the first
+  std::vector<std::string> workloads{};
+  uint64_t bytes = 0;
+
+  std::string describe(Role role) const {
+    const size_t shown = std::min(workloads.size(), kMostNamesShown);
+    return fmt::format(
+        "no other host has room for a {0} of {1}{2} ({3}): add a {0} host with {4} of {5} free",
+        name_of(role), fmt::join(std::span(workloads).first(shown), ", "),
+        shown < workloads.size() ? fmt::format(" and {} more", workloads.size() - shown) : "", obstacles,
+        format_size(bytes), role == Role::kStandby ? "memory" : "disk");
+  }
+};
+
 }  // namespace
 
 std::vector<protocol::Member> copies_on(const Record& record, const std::string& host) {
@@ -85,24 +105,36 @@ bool can_give_up_seat(const Record& record, const std::vector<HostInfo>& hosts, 
          (record.notaries.size() > protocol::kFewestNotaries || std::ranges::any_of(hosts, is_spare));
 }
 
-Result<> check_room(std::vector<HostInfo> hosts, std::vector<Record> records, const std::string& host) {
+Result<> check_room(std::vector<HostInfo> hosts, std::vector<Record> records, const std::string& host,
+                    Protection protection) {
   std::ranges::sort(records, std::greater(), [](const Record& record) { return record.spec.heap_bytes; });
+  std::map<Role, Lack> lacks;
   for (const Record& record : records) {
     for (const protocol::Member& leaving : copies_on(record, host)) {
       const control::Need need = need_after(record, leaving);
       const control::Ranking ranking = control::rank_hosts(hosts, need, 0);
       if (ranking.hosts.empty()) {
-        return fail("no other host has room for a {} of {} ({})", name_of(need.role), record.spec.name,
-                    ranking.obstacles);
+        Lack& lack = lacks.try_emplace(need.role, ranking.obstacles).first->second;
+        lack.workloads.push_back(record.spec.name);
+        lack.bytes += need.role == Role::kStandby ? record.spec.heap_bytes : record.spec.image_bytes;
+        continue;
       }
       HostInfo& target = *std::ranges::find(hosts, ranking.hosts[0].name, &HostInfo::name);
       if (need.role == Role::kStandby && !target.overcommit) target.memory_used += record.spec.heap_bytes;
     }
   }
-  return {};
+  if (lacks.contains(Role::kWitness)) return fail("{}", lacks.at(Role::kWitness).describe(Role::kWitness));
+  if (lacks.empty() || protection == Protection::kMayLackStandby) return {};
+  return fail("{}, or go on without {} by --unprotected", lacks.at(Role::kStandby).describe(Role::kStandby),
+              lacks.at(Role::kStandby).workloads.size() == 1 ? "that standby" : "those standbys");
 }
 
-Result<Remains> find_remains(const Cluster& cluster, const std::string& host) {
+bool lacks_only_standby(const WorkloadStatus& status) {
+  return status.is_releasing() && !status.report.resync && status.record.any_standby() == nullptr &&
+         status.record.witnesses().size() == 2;
+}
+
+Result<Remains> find_remains(const Cluster& cluster, const std::string& host, Protection protection) {
   const std::vector<HostInfo> all_hosts = CCR_TRY(cluster.directory->hosts());
   std::vector<HostInfo> hosts = all_hosts;
   std::erase_if(hosts, [&](const HostInfo& one) { return one.name != host; });
@@ -128,7 +160,8 @@ Result<Remains> find_remains(const Cluster& cluster, const std::string& host) {
     return Remains{"a workload is starting there"};
   if (report.host.resyncs > 0) return Remains{"a copy is arriving there"};
   for (const protocol::Spec& spec : held) {
-    if (Remains remains = CCR_TRY(judge_copy(cluster, spec, host)); !remains.awaited.empty()) return remains;
+    if (Remains remains = CCR_TRY(judge_copy(cluster, spec, host, protection)); !remains.awaited.empty())
+      return remains;
   }
   for (const protocol::Lookup& stored : listing.readable) {
     if (Remains remains = judge_notary(cluster, stored.record, all_hosts, host); !remains.awaited.empty())

@@ -13,6 +13,10 @@ constexpr uint64_t kBusyResyncs = 2;  // a move is never urgent, so it leaves ro
 
 const HostInfo* holder(const Record& record, Role role, const std::vector<HostInfo>& hosts) {
   const protocol::Member* member = role == Role::kPrimary ? &record.primary : record.replica(role);
+  for (const protocol::Member& one : record.replicas) {  // either may be the far one (W7)
+    if (record.spec.survives_rack && one.role == role && one.host == preferred_host(record.spec, role))
+      member = &one;
+  }
   if (member == nullptr) return nullptr;
   const auto found = std::ranges::find(hosts, member->host, &HostInfo::name);
   return found == hosts.end() ? nullptr : &*found;
@@ -55,11 +59,28 @@ std::optional<Move> move_primary(const Record& record, const HostInfo& primary, 
   return Move{Role::kPrimary, standby.name};
 }
 
+// One whose host has the role, but is not the one named, or is in another rack. Whether that host starves it
+// is not judged here.
+std::optional<Move> return_primary(const Record& record, HostInfo primary, const HostInfo& standby,
+                                   const std::vector<HostInfo>& hosts,
+                                   const std::set<std::string>& out_of_reach, uint64_t seed) {
+  primary.short_of_cpu = false;
+  if (is_in_place(primary, record.spec, Role::kPrimary)) return std::nullopt;
+  Need need = need_in_reach(record, Role::kStandby, out_of_reach);
+  need.successor = true;
+  const bool standby_is_better = !standby.draining && standby.has_role(Role::kPrimary) &&
+                                 drawbacks(standby, need) < drawbacks(primary, need);
+  if (standby_is_better) return move_primary(record, primary, standby, hosts, out_of_reach, seed);
+  return move_to_any(better_hosts(primary, need, hosts, seed), Role::kStandby);
+}
+
 }  // namespace
 
 bool is_out_of_place(const Record& record, const std::vector<HostInfo>& hosts) {
   const HostInfo* primary = holder(record, Role::kPrimary, hosts);
-  if (primary == nullptr || !primary->has_role(Role::kPrimary)) return true;
+  if (primary == nullptr || !primary->has_role(Role::kPrimary) ||
+      !is_in_place(*primary, record.spec, Role::kPrimary))
+    return true;
   return std::ranges::any_of(record.replicas, [&](const protocol::Member& replica) {
     const HostInfo* host = holder(record, replica.role, hosts);
     return host == nullptr || !is_in_place(*host, record.spec, replica.role);
@@ -74,9 +95,11 @@ std::optional<Move> next_move(const Record& record, const std::vector<HostInfo>&
   if (primary == nullptr || standby == nullptr || witness == nullptr) return std::nullopt;
   if (!primary->has_role(Role::kPrimary))
     return move_primary(record, *primary, *standby, hosts, out_of_reach, seed);
+  if (auto move = return_primary(record, *primary, *standby, hosts, out_of_reach, seed)) return move;
   for (const auto& [role, host] : {std::pair(Role::kStandby, standby), std::pair(Role::kWitness, witness)}) {
     if (is_in_place(*host, record.spec, role)) continue;
-    const Need need = need_in_reach(record, role, out_of_reach);
+    Need need = need_in_reach(record, role, out_of_reach);
+    if (record.spec.survives_rack && role == Role::kWitness) need.avoid_racks = {primary->rack};
     if (auto move = move_to_any(better_hosts(*host, need, hosts, seed), role)) return move;
   }
   return std::nullopt;

@@ -7,6 +7,7 @@
 
 #include "base/hash.h"
 #include "base/stop.h"
+#include "directory/etcd.h"
 
 namespace ccr::control {
 namespace {
@@ -20,34 +21,83 @@ constexpr uint64_t kSimilarStandbys = 4;
 constexpr Duration kTurnInterval = 200ms;  // at most
 constexpr Duration kTurnLimit = 2s;        // by then the primary may have a more urgent need
 
-// Hosts that this process could not reach lately. They go last, so that only one chooser waits for each.
+// Hosts that this process could not reach lately. They go last, so that only one chooser waits for each. So
+// does the rest of a rack in which two are silent, since it may have failed as one.
 class SilentHosts {
  public:
   void note(const HostInfo& host, const Error& error) {
-    if (error.code != EHOSTUNREACH) return;
     const std::lock_guard lock(mutex_);
-    until_[host.address] = Clock::now() + kMemory;
+    if (error.code == EHOSTUNREACH) silences_[host.address] = {host.rack, Clock::now() + kMemory};
   }
 
-  void move_last(std::vector<HostInfo>& hosts) {
+  void move_last(std::span<HostInfo> hosts) {
     const std::lock_guard lock(mutex_);
-    std::erase_if(until_, [now = Clock::now()](const auto& entry) { return entry.second < now; });
-    const auto is_silent = [&](const HostInfo& host) { return until_.contains(host.address); };
-    std::vector<HostInfo> silent;
-    std::ranges::copy_if(hosts, std::back_inserter(silent), is_silent);
-    std::erase_if(hosts, is_silent);
-    hosts.insert(hosts.end(), silent.begin(), silent.end());
+    std::erase_if(silences_, [now = Clock::now()](const auto& one) { return one.second.until <= now; });
+    std::ranges::stable_sort(hosts, {}, [&](const HostInfo& host) {
+      return silences_.contains(host.address) ? 2 : count_in(host.rack) >= 2 ? 1 : 0;
+    });
+  }
+
+  bool doubts(const std::string& rack) {
+    const std::lock_guard lock(mutex_);
+    return count_in(rack) >= 2;
   }
 
  private:
+  struct Silence {
+    std::string rack;
+    Time until;
+  };
   static constexpr Duration kMemory = 10s;  // outlasts a dead host's registration
+
+  ptrdiff_t count_in(const std::string& rack) const {
+    return std::ranges::count_if(silences_, [&](const auto& one) {
+      return !rack.empty() && one.second.rack == rack && Clock::now() < one.second.until;
+    });
+  }
+
   std::mutex mutex_;
-  std::map<std::string, Time> until_;
+  std::map<std::string, Silence> silences_;  // by address
 };
 
 SilentHosts& silent_hosts() {
   static SilentHosts silent;
   return silent;
+}
+
+// This process's searches that keep finding nothing. The longer one has, the older a list of hosts will do
+// for it. So all that wait in a large fleet cost etcd what those of one rack do.
+class VainSearches {
+ public:
+  Duration max_age(const Need& need, const directory::Etcd& etcd) {
+    const std::lock_guard lock(mutex_);
+    const Time now = Clock::now();
+    std::erase_if(searches_, [&](const auto& one) { return now - one.second.last > kMemory; });
+    Search& search = searches_.try_emplace({need.spec.id, need.role}, now).first->second;
+    search.last = now;
+    return std::min((now - search.first) / 2, etcd.stretch(kUsualInterval) - kUsualInterval);
+  }
+
+  void end(const Need& need) {
+    const std::lock_guard lock(mutex_);
+    searches_.erase({need.spec.id, need.role});
+  }
+
+ private:
+  struct Search {
+    Time first;
+    Time last{};
+  };
+  static constexpr Duration kUsualInterval = 300ms;
+  static constexpr Duration kMemory = 5s;
+
+  std::mutex mutex_;
+  std::map<std::pair<protocol::WorkloadId, protocol::Role>, Search> searches_;
+};
+
+VainSearches& vain_searches() {
+  static VainSearches searches;
+  return searches;
 }
 
 // A short wait for a spare is better than a lasting load on a host that has its own rack to carry.
@@ -61,7 +111,8 @@ Result<protocol::Member> offer(Ranking ranking, const net::Security& security, c
   silent_hosts().move_last(ranking.hosts);
   std::vector<std::string> reasons;
   const HostInfo* busy = nullptr;
-  for (const HostInfo& host : ranking.hosts) {
+  for (size_t index = 0; index < ranking.hosts.size(); ++index) {
+    const HostInfo& host = ranking.hosts[index];
     if (stop.stop_requested()) return fail("interrupted");
     if (busy != nullptr && !is_as_good(host, *busy, need)) continue;
     protocol::Member member{random_id(), need.role, host.name, host.address};
@@ -72,6 +123,9 @@ Result<protocol::Member> offer(Ranking ranking, const net::Security& security, c
     if (admitted.error().code == EBUSY && busy == nullptr) busy = &host;
     silent_hosts().note(host, admitted.error());
     if (reasons.size() < kMaxRefusalsShown) reasons.push_back(host.name + ": " + admitted.error().message);
+    if (admitted.error().code != EHOSTUNREACH) continue;
+    if (ranking.is_of_one_rack && silent_hosts().doubts(host.rack)) break;
+    silent_hosts().move_last(std::span(ranking.hosts).subspan(index + 1));
   }
   if (busy != nullptr) {
     return tl::unexpected(Error{fmt::format("a new {} {}", name_of(need.role), kAwaitsTurn), EBUSY});
@@ -92,14 +146,19 @@ Result<protocol::Member> offer_until_its_turn(const Ranking& ranking, const net:
   }
 }
 
-// The hosts of the workload's rack that no host elsewhere could beat.
-Result<Ranking> rank_rack(directory::Directory& directory, const Need& need) {
-  if (need.spec.rack.empty()) return Ranking{};
-  const std::vector<HostInfo> hosts = CCR_TRY(directory.hosts(need.spec.rack));
+// The hosts that no host elsewhere could beat: those of the workload's rack, or of the racks nearby for a
+// copy that must keep out of some.
+Result<Ranking> rank_first_choices(directory::Directory& directory, const Need& need, Duration max_age) {
+  const bool leaves_rack = !racks_to_avoid(need).empty();
+  if (need.spec.rack.empty() || (!leaves_rack && silent_hosts().doubts(need.spec.rack))) return Ranking{};
+  const std::vector<HostInfo> hosts =
+      CCR_TRY(leaves_rack ? directory.hosts_nearby(max_age) : directory.hosts(need.spec.rack, max_age));
   const std::string& named = preferred_host(need.spec, eventual_role(need));
-  if (!named.empty() && std::ranges::count(hosts, named, &HostInfo::name) == 0) return Ranking{};
+  const bool lacks_named = !named.empty() && std::ranges::count(hosts, named, &HostInfo::name) == 0;
+  if (lacks_named && (max_age > 0s || !CCR_TRY(directory.hosts_named({named})).empty())) return Ranking{};
   Ranking ranking = rank_hosts(hosts, need, random_id());
   std::erase_if(ranking.hosts, [&](const HostInfo& host) { return drawbacks(host, need).stands_in; });
+  ranking.is_of_one_rack = !leaves_rack;
   return ranking;
 }
 
@@ -121,11 +180,15 @@ std::vector<HostInfo> likeliest_first(std::vector<HostInfo> hosts, const protoco
 // Reading the whole fleet is the last resort, so that the cost of a repair does not grow with it.
 Result<protocol::Member> place(directory::Directory& directory, const net::Security& security,
                                const Need& need, ByteView program, const std::stop_token& stop) {
-  Result<protocol::Member> placed =
-      offer_until_its_turn(CCR_TRY(rank_rack(directory, need)), security, need, program, stop);
-  if (placed || placed.error().code == EBUSY) return placed;
-  const Ranking everywhere = rank_hosts(CCR_TRY(directory.hosts()), need, random_id());
-  return offer_until_its_turn(everywhere, security, need, program, stop);
+  const Duration max_age = vain_searches().max_age(need, directory.etcd());
+  Result<protocol::Member> placed = offer_until_its_turn(
+      CCR_TRY(rank_first_choices(directory, need, max_age)), security, need, program, stop);
+  if (!placed && placed.error().code != EBUSY) {
+    const Ranking everywhere = rank_hosts(CCR_TRY(directory.hosts("", max_age)), need, random_id());
+    placed = offer_until_its_turn(everywhere, security, need, program, stop);
+  }
+  if (placed) vain_searches().end(need);
+  return placed;
 }
 
 Result<protocol::Member> place_beside(const protocol::Member& copy, const net::Security& security,
@@ -149,7 +212,7 @@ bool is_lost(const protocol::Member& witness, directory::Directory& directory, c
   return !(old && old->host.name == witness.host) && is_lost_at(listed[0].address);
 }
 
-// Only one host of the rack is asked before the whole fleet is read, since the rack may have failed as one.
+// Only one host of the rack is asked before other racks are read, since the rack may have failed as one.
 bool any_host_answers(directory::Directory& directory, const net::Security& security,
                       const protocol::Record& record, const std::string& self, const std::stop_token& stop) {
   const auto answers = [&](const HostInfo& host) {
@@ -159,8 +222,9 @@ bool any_host_answers(directory::Directory& directory, const net::Security& secu
     return report && report->host.name != self;  // its own former name is listed for some seconds
   };
   const auto any_answers_in = [&](const std::string& rack, size_t count) {
-    std::vector<HostInfo> hosts =
-        likeliest_first(directory.hosts(rack).value_or(std::vector<HostInfo>()), record, self);
+    const Result<std::vector<HostInfo>> listed =
+        rack.empty() ? directory.hosts_nearby() : directory.hosts(rack);
+    std::vector<HostInfo> hosts = likeliest_first(listed.value_or(std::vector<HostInfo>()), record, self);
     hosts.resize(std::min(hosts.size(), count));
     return std::ranges::any_of(hosts, answers);
   };

@@ -38,10 +38,12 @@ bool has_room(const HostInfo& host, uint64_t used, uint64_t capacity, uint64_t n
   return used < capacity && (host.overcommit || needed <= capacity - used);
 }
 
-// Of memory, or for a witness of disk. The workload's own spares do not count, where they would give way.
+// Of memory, or for a witness of disk. The workload's own spares do not count, where they would give way. Nor
+// do other racks' standbys, for one of this rack.
 uint64_t room_taken(const HostInfo& host, const Need& need) {
   const bool on_disk = need.role == Role::kWitness;
   uint64_t used = on_disk ? host.disk_used : host.memory_used;
+  if (need.role == Role::kStandby && host.rack == need.spec.rack) used -= std::min(used, host.memory_lent);
   if (need.evicts && host.standbys > 0) return 0;  // only the host knows how much they hold
   if (need.role == Role::kPrimary && !need.source_progress) return used;
   uint64_t freed = 0;
@@ -71,7 +73,12 @@ std::string obstacle(const HostInfo& host, const Need& need) {
   }
   if (host.record_format < directory::kNotarisedFormat)
     return "it runs ccr 0.4, which cannot read the record";
-  if (host.record_format < directory::format_of(need.spec)) return "it runs ccr 0.5, which knows no address";
+  if (host.record_format < directory::format_of(need.spec))
+    return need.spec.has_address() ? "it runs ccr 0.5, which knows no address"
+                                   : "it runs ccr 0.5, which knows no --survive rack";
+  if (need.spec.survives_rack && host.rack.empty()) return "it has no --rack";
+  if (std::ranges::count(racks_to_avoid(need), host.rack) > 0)
+    return "its rack has the primary or the other witness";
   if (need.role != Role::kWitness && !host.is_on_subnet_of(need.spec))
     return "it has no --client-device in the subnet of " + need.spec.address;
   if (host.draining && !need.any_disk_with) return "draining";
@@ -123,6 +130,11 @@ double load(const HostInfo& host, Role role) {
          kWeightOfResync * static_cast<double>(host.resyncs) + kWeightOfFullness * fullness;
 }
 
+bool must_evict(const HostInfo& host, const Need& need) {
+  return host.memory_lent > 0 && need.role != Role::kWitness &&
+         !has_room(host, host.memory_used, host.memory_capacity, need.spec.heap_bytes);
+}
+
 // A primary there would have to send its second witness's entries over a link.
 bool lacks_home_disk(const HostInfo& host, const Need& need) {
   return eventual_role(need) == Role::kPrimary &&
@@ -166,6 +178,13 @@ Need need_of_disk(const protocol::Spec& spec, std::vector<std::string> avoid, ui
   return {.spec = spec, .role = Role::kWitness, .avoid = std::move(avoid), .any_disk_with = bytes};
 }
 
+std::vector<std::string> racks_to_avoid(const Need& need) {
+  const bool is_far_witness = need.role == Role::kWitness && !need.any_disk_with;
+  if (need.avoid_racks.empty() && need.spec.survives_rack && is_far_witness && !need.spec.rack.empty())
+    return {need.spec.rack};
+  return need.avoid_racks;
+}
+
 Role eventual_role(const Need& need) { return need.successor ? Role::kPrimary : need.role; }
 
 const std::string& preferred_host(const protocol::Spec& spec, Role role) {
@@ -179,7 +198,8 @@ Drawbacks drawbacks(const HostInfo& host, const Need& need) {
   return {.starves_primaries = role == Role::kPrimary && host.short_of_cpu,
           .unnamed = host.name != preferred_host(need.spec, role),
           .stands_in = !host.has_role(role),
-          .in_other_rack = !need.spec.rack.empty() && host.rack != need.spec.rack};
+          .in_other_rack = !need.spec.rack.empty() && host.rack != need.spec.rack &&
+                           !(need.spec.survives_rack && role == Role::kWitness)};
 }
 
 bool is_in_place(const HostInfo& host, const protocol::Spec& spec, Role role) {
@@ -189,7 +209,11 @@ bool is_in_place(const HostInfo& host, const protocol::Spec& spec, Role role) {
 
 Result<> check_gateways(const std::vector<directory::GatewayInfo>& gateways, const protocol::Spec& spec) {
   for (const directory::GatewayInfo& gateway : gateways) {
-    if (!gateway.is_meant_for(spec) || gateway.serving.size() < kMaxWorkloadsPerGateway) continue;
+    if (!gateway.is_meant_for(spec)) continue;
+    if (spec.survives_rack && gateway.record_format < directory::format_of(spec))
+      return fail("gateway {} runs ccr 0.5, which knows no --survive rack: upgrade it first", gateway.name);
+    if (gateway.serving.size() < kMaxWorkloadsPerGateway || std::ranges::count(gateway.serving, spec.id) > 0)
+      continue;
     return fail(
         "gateway {} serves {} workloads, the most that one takes: give each `--rack` its own gateways",
         gateway.name, kMaxWorkloadsPerGateway);
@@ -201,7 +225,7 @@ Ranking rank_hosts(const std::vector<HostInfo>& hosts, const Need& need, uint64_
   const std::vector<std::string> spared = hosts_to_spare(hosts, need);
   std::mt19937_64 random(seed);
   std::uniform_real_distribution<double> chance;
-  std::multimap<std::tuple<bool, bool, Drawbacks, int, bool, bool, bool, double>, const HostInfo*>
+  std::multimap<std::tuple<bool, bool, Drawbacks, int, bool, bool, bool, bool, double>, const HostInfo*>
       by_drawbacks;
   std::map<std::string, std::vector<std::string>> by_obstacle;
   std::vector<const HostInfo*> taken;
@@ -216,11 +240,12 @@ Ranking rank_hosts(const std::vector<HostInfo>& hosts, const Need& need, uint64_
       continue;
     }
     const bool shares = shares_a_disk(host, taken);
-    by_drawbacks.emplace(std::tuple(host.draining, shares && need.any_disk_with, drawbacks(host, need),
-                                    rank_by_past(host, need), std::ranges::count(spared, host.name) > 0,
-                                    shares, lacks_home_disk(host, need),
-                                    blurred(load(host, eventual_role(need)), need, chance(random))),
-                         &host);
+    by_drawbacks.emplace(
+        std::tuple(host.draining, shares && need.any_disk_with, drawbacks(host, need),
+                   rank_by_past(host, need), must_evict(host, need),
+                   std::ranges::count(spared, host.name) > 0, shares, lacks_home_disk(host, need),
+                   blurred(load(host, eventual_role(need)), need, chance(random))),
+        &host);
   }
   Ranking ranking{.obstacles = describe(by_obstacle), .passes_over = by_obstacle.contains(kShunned)};
   for (const auto& [order, host] : by_drawbacks) ranking.hosts.push_back(*host);

@@ -29,6 +29,7 @@ struct Need {
   // For a restore: the last primary's host, in the boot that the record names. If that has restarted since,
   // it has room for this guest, which no other host may have for a larger one.
   protocol::Notary last_host{};
+  std::vector<std::string> avoid_racks{};  // as in HostWish
 };
 
 // What counts against a host, whatever its load. Less is better.
@@ -45,6 +46,7 @@ struct Ranking {
   std::vector<directory::HostInfo> hosts;
   std::string obstacles;     // why the others cannot, in one line
   bool passes_over = false;  // one of those is shunned, and may well have room
+  bool is_of_one_rack = false;
 };
 
 // For a standby, or a far witness, besides those that the record has in sync.
@@ -52,13 +54,15 @@ Need need_for(const protocol::Record& record, protocol::Role role);
 // For a second witness, which needs only a disk other than those.
 Need need_of_disk(const protocol::Spec& spec, std::vector<std::string> avoid, uint64_t bytes);
 
+// With none given, the far witness of a workload that is to survive a rack keeps out of the workload's own.
+std::vector<std::string> racks_to_avoid(const Need& need);
 protocol::Role eventual_role(const Need& need);
 const std::string& preferred_host(const protocol::Spec& spec, protocol::Role role);  // or empty
 Drawbacks drawbacks(const directory::HostInfo& host, const Need& need);
 // No host could be a better place for that role.
 bool is_in_place(const directory::HostInfo& host, const protocol::Spec& spec, protocol::Role role);
 
-// Fails if a gateway that would serve that new workload has as many as it takes.
+// Fails if a gateway that would serve that workload has as many others as it takes, or is too old for it.
 Result<> check_gateways(const std::vector<directory::GatewayInfo>& gateways, const protocol::Spec& spec);
 
 // `seed` orders hosts that are nearly as good as each other, so that simultaneous choosers spread out.

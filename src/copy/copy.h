@@ -93,6 +93,7 @@ class Copy final : private protocol::Environment {
   void remember(const protocol::Record& record) override;
   protocol::NotaryHealth notary_health(const protocol::Notary& notary) override;
   std::vector<protocol::Notary> spare_notaries(const protocol::Record& record) override;
+  std::vector<protocol::Notary> spread_notaries(const protocol::Record& record) override;
   void send_note(const protocol::Notary& to, const protocol::NoteRequest& note, bool is_awaited) override;
   void ask_etcd(std::function<Result<protocol::Lookup>()> request);
 

@@ -64,6 +64,7 @@ void Copy::place(const protocol::HostWish& wish) {
                    (services_.keeper.hands_primaries_on() || !wish.wanted.empty());
   need.exposed = wish.exposed;
   need.shunned = wish.shunned;
+  need.avoid_racks = wish.avoid_racks;
   if (wish.any_disk || wish.here) need.any_disk_with = image()->resident_bytes();
   std::optional<Rejoin::Candidate> candidate;
   if (wish.role == protocol::Role::kStandby)

@@ -33,7 +33,7 @@ void Copy::swap(const protocol::Record& record, int64_t expected_revision) {
   };
   notary::Roster& roster = services_.notaries.roster();
   const bool has_news = record.primary.id == member_.id &&
-                        (roster.listings() == 0 || std::ranges::any_of(record.witnesses(), is_news));
+                        (!roster.has_looked_for(record) || std::ranges::any_of(record.witnesses(), is_news));
   ask_etcd([&directory = services_.directory, &roster, has_news, record,
             expected_revision]() -> Result<protocol::Lookup> {
     if (has_news) CCR_TRY(roster.refresh_for(record));
@@ -66,6 +66,11 @@ std::vector<protocol::Notary> Copy::spare_notaries(const protocol::Record& recor
   if (services_.repair_turns.has_crowd(Clock::now()) && std::ranges::none_of(record.notaries, is_leaving))
     return {};
   return services_.notaries.roster().spares(record);
+}
+
+std::vector<protocol::Notary> Copy::spread_notaries(const protocol::Record& record) {
+  if (services_.repair_turns.has_crowd(Clock::now())) return {};
+  return services_.notaries.roster().spread(record);
 }
 
 void Copy::send_note(const protocol::Notary& to, const protocol::NoteRequest& note, bool is_awaited) {

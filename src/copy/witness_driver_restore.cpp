@@ -27,7 +27,7 @@ Result<protocol::Member> find_host(Services& services, control::Need need,
   Result<protocol::Member> placed = place();
   const auto has_spare = [&](const auto& host) { return host.has_old_image(need.spec.id); };
   if (placed) return placed;
-  if (std::ranges::any_of(CCR_TRY(services.directory.hosts()), has_spare)) {
+  if (std::ranges::any_of(CCR_TRY(services.directory.recent_hosts()), has_spare)) {
     const std::shared_ptr<witness::Store> store = source.lock();
     if (!store) return placed;
     need.source_progress = CCR_TRY(rehearse(*store, index));

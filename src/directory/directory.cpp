@@ -3,6 +3,7 @@
 #include "directory/directory.h"
 
 #include "directory/etcd.h"
+#include "directory/host_lists.h"
 #include "directory/keys.h"
 
 namespace ccr::directory {
@@ -28,10 +29,11 @@ std::vector<Json> is_version_below(const Spec& spec, uint64_t limit) {
   return {txn::value_above(key, value_prefix(order_of(spec.id, 0))),
           txn::value_below(key, value_prefix(order_of(spec.id, limit)))};
 }
-std::vector<Json> is_rank_below(const Spec& spec, protocol::GenerationId generation, uint64_t version) {
+std::vector<Json> is_rank_below(const Spec& spec, uint64_t format, protocol::GenerationId generation,
+                                uint64_t version) {
   const std::string key = keys::kWorkloads + spec.name;
-  return {txn::value_above(key, value_prefix(order_of(spec.id, 0, 0), format_of(spec))),
-          txn::value_below(key, value_prefix(order_of(spec.id, generation, version), format_of(spec)))};
+  return {txn::value_above(key, value_prefix(order_of(spec.id, 0, 0), format)),
+          txn::value_below(key, value_prefix(order_of(spec.id, generation, version), format))};
 }
 
 uint64_t format_of(const Record& record) {
@@ -67,9 +69,11 @@ std::vector<Json> is_unchanged(const std::string& name, int64_t revision) {
 // Each does nothing if another workload has it by now.
 Json erase_record(const Spec& spec) {
   const std::vector<Json> erase(1, txn::erase(keys::kWorkloads + spec.name));
-  return txn::nested({is_rank_below(spec, UINT64_MAX, UINT64_MAX),
-                      erase,
-                      {txn::nested({is_version_below(spec, UINT64_MAX), erase})}});
+  Json erasure = txn::nested({is_version_below(spec, UINT64_MAX), erase});
+  for (const uint64_t format : {kNotarisedFormat, kAddressFormat})
+    erasure = txn::nested(
+        {is_rank_below(spec, format, UINT64_MAX, UINT64_MAX), erase, std::vector<Json>(1, erasure)});
+  return erasure;
 }
 Json erase_claims(const Spec& spec) {
   std::vector<Json> erasures;
@@ -122,7 +126,14 @@ Result<Lookup> write_over(Etcd& etcd, const Record& record, int64_t revision, ui
     return look_up_by(etcd, spec.name, spec.id, [&] { return etcd.commit(write, Urgency::kFailover); });
   };
   if (!record.has_notaries()) return write_if(is_version_below(spec, version_limit));
-  Lookup stored = CCR_TRY(write_if(is_rank_below(spec, generation_of(record), version_limit)));
+  const auto write_over_format = [&](uint64_t format) {
+    return write_if(is_rank_below(spec, format, generation_of(record), version_limit));
+  };
+  Lookup stored = CCR_TRY(write_over_format(format_of(record)));
+  // `ccr set --survive` changes the format.
+  if (stored.revision == revision && stored.record.has_notaries() &&
+      format_of(stored.record) != format_of(record))
+    return write_over_format(format_of(stored.record));
   if (stored.revision != revision || stored.record.has_notaries()) return stored;
   const bool was_forced_since = generation_of(record) > generation_of(stored.record);
   return write_if(is_version_below(spec, was_forced_since ? UINT64_MAX : version_limit));
@@ -163,7 +174,8 @@ Result<std::unique_ptr<Directory>> Directory::open(const Config& config,
   return directory;
 }
 
-Directory::Directory(std::unique_ptr<Etcd> etcd) : etcd_(std::move(etcd)) {}
+Directory::Directory(std::unique_ptr<Etcd> etcd)
+    : etcd_(std::move(etcd)), host_lists_(std::make_unique<HostLists>(*etcd_)) {}
 Directory::~Directory() = default;
 
 Result<Lookup> Directory::lookup(const std::string& name, WorkloadId id) {

@@ -33,6 +33,7 @@
 namespace ccr::directory {
 
 class Etcd;
+class HostLists;
 
 struct WorkloadChanges {
   std::vector<protocol::Record> changed;      // new ones too
@@ -103,9 +104,18 @@ class Directory {
   void follow_workloads(const std::function<void(const WorkloadChanges&)>& callback,
                         const std::stop_token& stop, const std::function<bool()>& is_urgent = {});
 
-  // Those whose Registration is alive, by name.
-  Result<std::vector<HostInfo>> hosts(const std::string& rack = "");       // all, unless a rack is given
-  Result<std::vector<HostInfo>> hosts_of(const protocol::Record& record);  // leaves `draining` false
+  // Those whose Registration is alive, by name. etcd sends only what has changed since this process last
+  // asked, and with no `max_age` the answer is as fresh as any read. All, unless a rack is given.
+  Result<std::vector<HostInfo>> hosts(const std::string& rack = "", Duration max_age = {});
+  // All, for whoever asks again and again. In a large fleet it may be some seconds old.
+  Result<std::vector<HostInfo>> recent_hosts();
+  // In a large fleet, only those of this host's rack and of a few that follow it. Otherwise all.
+  Result<std::vector<HostInfo>> hosts_nearby(Duration max_age = {});
+  bool has_racks_nearby();                     // so that is not all
+  void set_own_rack(const std::string& rack);  // before any other thread calls
+  Result<std::vector<HostInfo>> hosts_named(const std::vector<std::string>& names);  // in that order
+  Result<std::vector<HostInfo>> hosts_of(const protocol::Record& record);  // its primary's and replicas'
+  Result<std::vector<std::string>> host_names();
   Result<std::vector<GatewayInfo>> gateways();
   // The name's owner comes first. There are others only if it took the name while their leases had lapsed.
   Result<std::vector<GatewayInfo>> gateways_named(const std::string& name);
@@ -123,6 +133,7 @@ class Directory {
   Result<protocol::Lookup> insert(const protocol::Record& record, const std::string& unless_draining);
 
   std::unique_ptr<Etcd> etcd_;
+  std::unique_ptr<HostLists> host_lists_;
   std::optional<net::Security> secret_;
 };
 

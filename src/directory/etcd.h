@@ -60,6 +60,7 @@ class Etcd {
   // that all of them together cost etcd what those of one rack do.
   Duration stretch(Duration usual) const;
   Result<> count_fleet();
+  int64_t fleet_size() const { return fleet_size_; }  // hosts and workloads together; 0 until it has counted
 
   const Config& config() const { return config_; }
   uint64_t connections_opened() const { return pool_->connections_opened(); }  // none outlasts a restore

@@ -18,6 +18,7 @@ inline const std::string kProbe = "/ccr/probe";        // named by writes that n
 inline const std::string kRestored = "/ccr/restored";  // see restores.h
 inline const std::string kHosts = "/ccr/hosts/";
 inline const std::string kHostsListed = "/ccr/hosts-listed";  // see hosts_listed.h
+inline const std::string kRacks = "/ccr/racks/";
 inline const std::string kGateways = "/ccr/gateways/";
 inline const std::string kDraining = "/ccr/draining/";
 inline const std::string kFiles = "/ccr/files/";
@@ -28,7 +29,7 @@ inline std::string set_aside(protocol::WorkloadId id) { return fmt::format("/ccr
 inline std::string dry_run(protocol::WorkloadId id) { return fmt::format("/ccr/dry-runs/{:016x}", id); }
 inline std::string claimant(protocol::WorkloadId id) { return fmt::format("/ccr/claimants/{:016x}", id); }
 inline std::string files(protocol::WorkloadId id) { return fmt::format("{}{:016x}", kFiles, id); }
-inline std::string rack(const std::string& name) { return fmt::format("/ccr/racks/{}/", name); }
+inline std::string rack(const std::string& name) { return kRacks + name + "/"; }
 inline std::string namesakes(const std::string& gateway) { return kGateways + gateway + "/"; }
 inline std::string namesake(const std::string& gateway, protocol::GatewayId id) {
   return fmt::format("{}{:016x}", namesakes(gateway), id);

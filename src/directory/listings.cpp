@@ -1,34 +1,65 @@
 // The directory's hosts and gateways.
 #include <algorithm>
+#include <ranges>
 
 #include "directory/directory.h"
 #include "directory/etcd.h"
+#include "directory/host_lists.h"
 #include "directory/keys.h"
 
 namespace ccr::directory {
+namespace {
 
-Result<std::vector<HostInfo>> Directory::hosts(const std::string& rack) {
-  const std::string prefix = rack.empty() ? keys::kHosts : keys::rack(rack);
-  const TxnResult result =
-      CCR_TRY(etcd_->read({txn::get_prefix(prefix), txn::get_prefix(keys::kDraining)}, Urgency::kRoutine));
-  std::vector<HostInfo> hosts = decode_readable<HostInfo>(result.ranges[0]);
-  for (HostInfo& host : hosts) {
-    host.draining =
-        std::ranges::binary_search(result.ranges[1].entries, keys::kDraining + host.name, {}, &KeyValue::key);
+constexpr Duration kRecent = 300ms;
+constexpr size_t kMostNamesInOneRead = 60;  // etcd allows 128 steps
+
+}  // namespace
+
+Result<std::vector<HostInfo>> Directory::hosts(const std::string& rack, Duration max_age) {
+  return host_lists_->read({rack}, max_age);
+}
+
+Result<std::vector<HostInfo>> Directory::recent_hosts() {
+  return hosts("", etcd_->stretch(kRecent) - kRecent);
+}
+
+Result<std::vector<HostInfo>> Directory::hosts_nearby(Duration max_age) {
+  return host_lists_->read_nearby(max_age);
+}
+
+bool Directory::has_racks_nearby() { return host_lists_->has_racks_nearby(); }
+
+void Directory::set_own_rack(const std::string& rack) { host_lists_->set_own_rack(rack); }
+
+Result<std::vector<HostInfo>> Directory::hosts_named(const std::vector<std::string>& names) {
+  std::vector<HostInfo> hosts;
+  for (size_t first = 0; first < names.size(); first += kMostNamesInOneRead) {
+    std::vector<Json> reads(1, txn::get_prefix(keys::kDraining));
+    for (const std::string& name : names | std::views::drop(first) | std::views::take(kMostNamesInOneRead))
+      reads.push_back(txn::get(keys::kHosts + name));
+    const TxnResult result = CCR_TRY(etcd_->read(std::move(reads), Urgency::kRoutine));
+    for (const Range& range : std::span(result.ranges).subspan(1)) {
+      for (HostInfo& host : decode_readable<HostInfo>(range)) {
+        host.draining = is_marked_draining(result.ranges[0], host.name);
+        hosts.push_back(std::move(host));
+      }
+    }
   }
   return hosts;
 }
 
 Result<std::vector<HostInfo>> Directory::hosts_of(const protocol::Record& record) {
-  std::vector<Json> reads{txn::get(keys::kHosts + record.primary.host)};
-  for (const protocol::Member& replica : record.replicas)
-    reads.push_back(txn::get(keys::kHosts + replica.host));
-  const TxnResult result = CCR_TRY(etcd_->read(std::move(reads), Urgency::kRoutine));
-  std::vector<HostInfo> hosts;
-  for (const Range& range : result.ranges) {
-    std::ranges::move(decode_readable<HostInfo>(range), std::back_inserter(hosts));
-  }
-  return hosts;
+  std::vector<std::string> names{record.primary.host};
+  for (const protocol::Member& replica : record.replicas) names.push_back(replica.host);
+  return hosts_named(names);
+}
+
+Result<std::vector<std::string>> Directory::host_names() {
+  const TxnResult result = CCR_TRY(etcd_->read({txn::keys_only(txn::get_prefix(keys::kHosts))}));
+  std::vector<std::string> names;
+  for (const KeyValue& entry : result.ranges[0].entries)
+    names.push_back(entry.key.substr(keys::kHosts.size()));
+  return names;
 }
 
 Result<std::vector<GatewayInfo>> Directory::gateways() {

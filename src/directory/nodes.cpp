@@ -1,6 +1,7 @@
 #include "directory/nodes.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/json.h"
 #include "protocol/tcp/ip.h"
@@ -37,6 +38,14 @@ bool HostInfo::shares_disk_with(const HostInfo& other) const {
                              [&](const std::string& one) { return own.contains(one); });
 }
 
+bool GatewayInfo::serves_racks(std::string_view racks) const {
+  const auto is_served = [&](const auto& wanted) {
+    return std::ranges::any_of(rack | std::views::split(','),
+                               [&](const auto& own) { return std::ranges::equal(own, wanted); });
+  };
+  return rack.empty() || (!racks.empty() && std::ranges::all_of(racks | std::views::split(','), is_served));
+}
+
 void to_json(Json& json, DiskVariety variety) { json = static_cast<uint64_t>(variety); }
 void from_json(const Json& json, DiskVariety& variety) {
   variety =
@@ -53,7 +62,7 @@ namespace fields {
 CCR_JSON_FIELDS(HostInfo, name, address, roles, rack, overcommit, cpu_features, memory_capacity, memory_used,
                 disk_capacity, disk_used, uplink_capacity, uplink_used, primaries, standbys, witnesses,
                 resyncs, unusable, draining, spares, disk, boot, record_format, notary_problem, version,
-                short_of_cpu, device, lower_devices, behind_loops, known_variety, client_subnets)
+                short_of_cpu, device, lower_devices, behind_loops, known_variety, client_subnets, memory_lent)
 CCR_JSON_FIELDS(GatewayInfo, name, address, rack, id, serving, failures, draining, left, machine,
                 record_format, version)
 CCR_JSON_FIELDS(LoggedEvent, workload, host, text, unix_ms, by)
@@ -71,6 +80,7 @@ void read_daemon(const Json& json, Daemon& daemon) {
 
 void to_json(Json& json, const HostInfo& host) {
   fields::to_json(json, host);
+  if (host.memory_lent == 0) json.erase("memory_lent");
   if (host.device.empty()) json.erase("device");
   if (host.client_subnets.empty()) json.erase("client_subnets");
   if (host.lower_devices.empty()) json.erase("lower_devices");

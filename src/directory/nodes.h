@@ -9,11 +9,12 @@
 namespace ccr::directory {
 
 inline constexpr uint64_t kNotarisedFormat = 2;  // of a record that names notaries; 0.4.0 refuses it
-inline constexpr uint64_t kAddressFormat = 3;    // of one with an address; 0.5.0 refuses it
+inline constexpr uint64_t kAddressFormat =
+    3;  // of one with an address, or that survives a rack; 0.5.0 refuses it
 
 // The least that a daemon must read to have any part in that workload.
 inline uint64_t format_of(const protocol::Spec& spec) {
-  return spec.has_address() ? kAddressFormat : kNotarisedFormat;
+  return spec.has_address() || spec.survives_rack ? kAddressFormat : kNotarisedFormat;
 }
 
 // A whole copy that its record no longer names. A new copy of that workload may take its room (R11).
@@ -37,6 +38,7 @@ struct HostInfo {
   uint64_t cpu_features = 0;
   uint64_t memory_capacity = 0;  // bytes
   uint64_t memory_used = 0;      // reserved; with `overcommit`, resident
+  uint64_t memory_lent = 0;      // of that, by other racks' standbys, which give way to this rack's (R15)
   uint64_t disk_capacity = 0;
   uint64_t disk_used = 0;
   uint64_t uplink_capacity = 0;  // bytes a second; 0 if not known
@@ -91,7 +93,7 @@ struct ClientsLeft {
 struct GatewayInfo {
   std::string name;
   std::string address;  // its --bind
-  std::string rack;     // if not empty, it serves only that rack's workloads
+  std::string rack;     // if not empty, it serves only the workloads of those racks, with commas between
   protocol::GatewayId id = 0;
   std::vector<protocol::WorkloadId> serving;  // whose ports it listens on; `create` and `delete` wait on this
   std::vector<PortFailure> failures;  // also of ports that it listens on, while their clients are not served
@@ -103,8 +105,9 @@ struct GatewayInfo {
 
   // For Directory::set_draining. No host has such a name.
   static std::string mark_of(const std::string& name) { return "gateway/" + name; }
+  bool serves_racks(std::string_view racks) const;  // as in `rack`
   bool is_meant_for(const protocol::Spec& spec) const {
-    return !spec.has_address() && (rack.empty() || rack == spec.rack);
+    return !spec.has_address() && serves_racks(spec.rack);
   }
   bool operator==(const GatewayInfo&) const = default;
 };

@@ -17,11 +17,13 @@ Json range_between(std::string_view first, std::string_view end) {
   return {{"key", to_base64(first)}, {"range_end", to_base64(end)}};
 }
 
-Json prefix_range(std::string_view prefix) {
+std::string end_of(std::string_view prefix) {
   std::string end(prefix);
   ++end.back();
-  return range_between(prefix, end);
+  return end;
 }
+
+Json prefix_range(std::string_view prefix) { return range_between(prefix, end_of(prefix)); }
 
 Json counting(Json get) {
   get["request_range"]["count_only"] = true;
@@ -80,6 +82,20 @@ Json get_prefix(std::string_view prefix, int64_t after_revision) {
 
 Json get_between(std::string_view first, std::string_view end) {
   return {{"request_range", range_between(first, end)}};
+}
+
+Json get_after_prefix(std::string_view prefix, std::string_view within) {
+  return get_between(end_of(prefix), end_of(within));
+}
+
+Json first_only(Json get) {
+  get["request_range"]["limit"] = "1";
+  return get;
+}
+
+Json keys_only(Json get) {
+  get["request_range"]["keys_only"] = true;
+  return get;
 }
 
 Json count_between(std::string_view first, std::string_view end) { return counting(get_between(first, end)); }

@@ -54,6 +54,10 @@ Json value_below(std::string_view key, std::string_view value);
 Json get(std::string_view key);
 Json get_prefix(std::string_view prefix, int64_t after_revision = 0);
 Json get_between(std::string_view first, std::string_view end);
+Json get_after_prefix(std::string_view prefix,
+                      std::string_view within);  // the keys that follow all of its own
+Json first_only(Json get);
+Json keys_only(Json get);
 Json count_between(std::string_view first, std::string_view end);  // fills in only Range::count
 Json count_prefix(std::string_view prefix);                        // likewise
 Json put(std::string_view key, std::string_view value, int64_t lease = 0);

@@ -122,8 +122,9 @@ class Gateway {
 
   Result<> take_over(const std::stop_token& stop) {
     const directory::GatewayInfo old = CCR_TRY(find_predecessor(stop));
-    if (old.address != info_.address || old.rack != info_.rack)
-      return fail("it has --bind {} and --rack '{}', which must stay", old.address, old.rack);
+    if (old.address != info_.address || !info_.serves_racks(old.rack))
+      return fail("it has --bind {} and --rack '{}', which must stay, though racks may be added", old.address,
+                  old.rack);
     set_draining(CCR_TRY(is_marked()));
     Takeover takeover = CCR_TRY(Takeover::begin(old.id, surroundings_.security));
     if (takeover.old_metrics_address() != metrics_address()) CCR_TRY(start_exporter());
@@ -221,7 +222,7 @@ class Gateway {
   void judge_reach() {
     if (const std::lock_guard lock(reach_mutex_); reach_.missed.empty()) return;
     const Result<Listings> listed = [this]() -> Result<Listings> {
-      Listings listings{CCR_TRY(directory_.hosts())};
+      Listings listings{CCR_TRY(directory_.recent_hosts())};
       listings.gateways = CCR_TRY(directory_.gateways());
       return listings;
     }();

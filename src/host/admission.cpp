@@ -77,7 +77,14 @@ Result<copy::OldImage> image_for_standby(Services& services, Copies& copies,
     if (image->fit()) return copy::OldImage{spec, image, std::move(reused->lineage)};
   }
   reused.reset();
-  return copy::OldImage{spec, CCR_TRY(services.memory.create_image(spec, to_replace))};
+  Result<std::shared_ptr<image::Image>> image = services.memory.create_image(spec, to_replace);
+  const std::string& rack = services.options.rack;
+  const auto outranks = [&](const protocol::Spec& other) { return is_borrower(other, rack); };
+  if (!image && !outranks(spec) && std::ranges::any_of(copies.list(), outranks, &CopyRef::spec)) {
+    image = create_image_by_eviction(services, copies, spec,
+                                     fmt::format("{} needs its own rack's room", spec.name), outranks);
+  }
+  return copy::OldImage{spec, CCR_TRY(std::move(image))};
 }
 
 // N6 and W5. The notes are read first, since the witness may still be getting entries.

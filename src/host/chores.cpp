@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/stop.h"
-
 namespace ccr::host {
 
 struct Chores::Entry {
@@ -41,12 +39,6 @@ Chores::Handle Chores::add(Chore chore) {
   const std::lock_guard lock(mutex_);
   entries_.push_front(entry);
   return {entry.get(), End{entry}};
-}
-
-void Chores::run(const std::stop_token& stop) {
-  do {
-    tick(Clock::now());
-  } while (sleep_unless_stopped(kTick, stop));
 }
 
 // One step borrows a thread in each tick, so that they can all use the same.

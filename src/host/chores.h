@@ -34,11 +34,9 @@ class Chores {
   explicit Chores(copy::Workers& workers) : workers_(workers) {}
 
   [[nodiscard]] Handle add(Chore chore);
-  void run(const std::stop_token& stop);
+  void tick(Time now);  // at least once in kTick; it does not block
 
  private:
-  void tick(Time now);
-
   copy::Workers& workers_;
   std::mutex mutex_;
   std::list<std::shared_ptr<Entry>> entries_;  // the last to have borrowed a thread is last

@@ -11,6 +11,11 @@ namespace ccr::host {
 
 using Outranks = std::function<bool(const protocol::Spec& standby)>;
 
+// A standby of that workload only borrows room in that rack, whose own workloads outrank it.
+inline bool is_borrower(const protocol::Spec& spec, const std::string& rack) {
+  return !rack.empty() && spec.rack != rack;
+}
+
 // Evicts nobody unless those that `spec` outranks hold enough. Fails with EBUSY during another eviction.
 Result<std::shared_ptr<image::Image>> create_image_by_eviction(Services& services, Copies& copies,
                                                                const protocol::Spec& spec,

@@ -44,6 +44,7 @@ Result<> Heirs::add(const Member& heir) {
 Result<> Heirs::place(Role role) {
   control::Need need{.spec = spec_, .role = role, .avoid = {services_.options.name}, .exposed = true};
   for (const Member& other : members_) need.avoid.push_back(other.host);
+  if (spec_.survives_rack && role == Role::kWitness) need.avoid_racks = {services_.options.rack};
   const Member* standby = record_.replica(Role::kStandby);
   if (standby != nullptr && role == Role::kStandby) need.old_image_on = standby->host;
   if (standby != nullptr && role == Role::kWitness && members_.empty()) need.avoid.push_back(standby->host);
@@ -75,6 +76,15 @@ Result<Member> Heirs::place_second_witness(uint64_t resident_bytes) {
   const auto place_anywhere = [&] {
     return control::place(services_.directory, services_.security, need, program_, stop);
   };
+  if (spec_.survives_rack) {
+    need.avoid_racks = {std::string(shared.rack_of(far.host)), services_.options.rack};
+    control::Need outside = need;
+    outside.any_disk_with.reset();
+    if (Result<Member> placed =
+            control::place(services_.directory, services_.security, outside, program_, stop))
+      return placed;
+    need.avoid_racks.pop_back();
+  }
   if (shared.count_as_one(record_.primary.host, far.host)) return until_there_is_room(place_anywhere);
   Result<Member> home = until_there_is_room(
       [&] { return control::place_beside(record_.primary, services_.security, need, program_, stop); });
@@ -83,7 +93,7 @@ Result<Member> Heirs::place_second_witness(uint64_t resident_bytes) {
 
 Result<> Heirs::check_room_for_standby() {
   return until_there_is_room([&]() -> Result<> {
-    std::vector<directory::HostInfo> hosts = CCR_TRY(services_.directory.hosts());
+    std::vector<directory::HostInfo> hosts = CCR_TRY(services_.directory.recent_hosts());
     const Member* standby = record_.replica(Role::kStandby);
     for (directory::HostInfo& host : hosts) {
       if (standby != nullptr && host.name == standby->host)

@@ -75,7 +75,7 @@ Result<bool> Homing::look_at(const protocol::Record& record, Time now) {
     watch.next_look = Time::max();
     return false;
   }
-  const std::vector<directory::HostInfo> hosts = CCR_TRY(services_.directory.hosts());
+  const std::vector<directory::HostInfo> hosts = CCR_TRY(services_.directory.recent_hosts());
   const auto move =
       makes_way ? control::make_way_for_standby(record, hosts, random_())
                 : control::next_move(record, hosts, outreach_.out_of_reach(record.spec.id), random_());

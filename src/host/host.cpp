@@ -9,6 +9,7 @@
 #include "archive/feed.h"
 #include "backup/links.h"
 #include "base/heap.h"
+#include "base/stop.h"
 #include "base/thread.h"
 #include "control/client.h"
 #include "control/extension.h"
@@ -178,7 +179,8 @@ Result<> serve(Services& services, Copies& copies, Requests& requests, int lock_
   }));
   load_legacy_notes(services);
   const std::vector<Chores::Handle> chores = keep_services(services, copies);
-  std::jthread first_chores = CCR_TRY(start_thread(std::bind_front(&Chores::run, &services.chores)));
+  const peers::Beats::SharedTick tick(services.beats, Chores::kTick,
+                                      [&] { services.chores.tick(Clock::now()); });
   take_stock(services, copies);  // before listening: a refusal tells a primary that the copy is gone
   const std::vector<Chores::Handle> disk_chores = keep_disk(services, copies);
   const auto server = CCR_TRY(net::Server::start(
@@ -232,8 +234,7 @@ Result<> serve(Services& services, Copies& copies, Requests& requests, int lock_
       services.chores.add({copy::ClientDevice::kLookInterval,
                            [&](const std::stop_token&) { services.client_device.look(Clock::now()); },
                            [&] { return !services.options.client_device.empty(); }});
-  first_chores = {};
-  services.chores.run(ending.get_token());
+  while (sleep_unless_stopped(1h, ending.get_token())) continue;
   return {};
 }
 
@@ -242,6 +243,7 @@ Result<> serve(Services& services, Copies& copies, Requests& requests, int lock_
 Result<> run(const Options& options, directory::Directory& directory, const net::Security& security,
              const std::stop_token& stop) {
   CCR_TRY(prepare_descriptors());
+  directory.set_own_rack(options.rack);
   Fd lock;  // outlasts every socket and file, since the next process needs those
   const std::unique_ptr<Services> owned = CCR_TRY(construct<Services>(options, directory, security));
   Services& services = *owned;

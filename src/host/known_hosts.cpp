@@ -19,6 +19,8 @@ using directory::DiskVariety;
 
 constexpr const char* kFileName = "known-hosts";
 constexpr size_t kMostIntroductions = 16;
+constexpr size_t kManyHosts = 100;
+constexpr Duration kTurnOfAHost = 100ms;
 constexpr Duration kLongestRest = 10s;
 
 }  // namespace
@@ -27,6 +29,9 @@ Chores::Chore KnownHosts::start() {
   const Bytes text = read_file(services_.data / kFileName, kMiB).value_or(Bytes());
   std::istringstream lines{std::string(as_text(text))};
   for (std::string name; lines >> name;) names_.insert(name);
+  // After a power cut, a large fleet's hosts take turns to read the names of all.
+  if (names_.size() > kManyHosts && names_.contains(services_.options.name))
+    next_try_ = Clock::now() + kTurnOfAHost * static_cast<int64_t>(random_id() % names_.size());
   const auto step = [this](const std::stop_token& stop) {
     if (!has_met_) has_met_ = meet_listed_hosts(stop).has_value();
     if (save() && has_met_) return;
@@ -50,12 +55,16 @@ HostNames KnownHosts::add(const HostNames& more) {
 // A host with no copy has no other cause to look at disks, and would miss one that comes and goes.
 Result<> KnownHosts::meet_listed_hosts(const std::stop_token& stop) {
   const std::string& self = services_.options.name;
-  std::vector<directory::HostInfo> others = CCR_TRY(services_.directory.hosts());
+  std::vector<directory::HostInfo> others = CCR_TRY(services_.directory.hosts_nearby());
   if (std::erase_if(others, [&](const directory::HostInfo& host) { return host.name == self; }) == 0)
     return fail("it is not listed yet");
-  HostNames listed;
-  for (const directory::HostInfo& host : others) listed.insert(host.name);
-  add(listed);
+  if (!has_listed_) {
+    const std::vector<std::string> listed = CCR_TRY(services_.directory.host_names());
+    HostNames names(listed.begin(), listed.end());
+    names.erase(self);
+    add(names);
+    has_listed_ = true;
+  }
   notary::Roster& roster = services_.notaries.roster();
   if (roster.disk_variety() != DiskVariety::kDisks || roster.lacks_answers()) CCR_TRY(roster.refresh());
   std::ranges::shuffle(others, std::mt19937_64(random_id()));

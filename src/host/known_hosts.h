@@ -33,6 +33,7 @@ class KnownHosts {
   std::atomic<bool> is_saved_ = true;
 
   // The chore's own.
+  bool has_listed_ = false;
   bool has_met_ = false;
   Time next_try_{};
   Duration rest_ = 100ms;

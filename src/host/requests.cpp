@@ -1,4 +1,5 @@
 #include "host/requests.h"
+#include "host/eviction.h"
 
 #include <thread>
 
@@ -150,6 +151,8 @@ directory::HostInfo Requests::describe_host(const std::vector<Census::Row>& rows
     const Role role = row.answer->role;
     ++(role == Role::kPrimary ? host.primaries : role == Role::kStandby ? host.standbys : host.witnesses);
     if (row.answer->filling) ++host.resyncs;
+    if (role == Role::kStandby && !host.overcommit && is_borrower(row.copy.spec(), host.rack))
+      host.memory_lent += row.copy.spec().heap_bytes;
     host.disk_used += row.answer->disk_bytes;
     if (const std::optional<directory::Spare> spare = as_spare(row)) host.spares.push_back(*spare);
   }

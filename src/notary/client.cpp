@@ -156,19 +156,33 @@ Result<Lookup> Client::create(Record first) {
 Result<Lookup> Client::put_back(const Record& held) { return seal(directory_.put_back_lost(held)); }
 
 Result<std::vector<Notary>> Client::choose_notaries(const Record& record) {
+  for (const protocol::Member& member : record.members()) roster_->take_interest(member.host);
   CCR_TRY(roster_->refresh());
+  std::map<std::string, Notary> answered;  // by address
+  std::set<std::string> unfit;
   std::vector<Notary> chosen;
-  const std::vector<std::string> candidates = roster_->candidates(record);
-  for (std::span rest(candidates); !rest.empty() && chosen.size() < protocol::kNotaries;) {
-    const size_t count = std::min(rest.size(), protocol::kNotaries - chosen.size());
+  for (size_t known_unfit = SIZE_MAX; std::exchange(known_unfit, unfit.size()) != unfit.size();) {
+    const std::vector<std::string> best = roster_->candidates(record, unfit);
     Round round(*links_, kPatience);
-    for (const std::string& address : rest.first(count)) round.ask(address, Beat{});
-    rest = rest.subspan(count);
-    for (size_t answered = 0; answered < count; ++answered) {
-      const Result<Presence> presence = round.next().as<Presence>();
-      if (presence && presence->can_write &&
-          std::ranges::count(chosen, presence->self.disk, &Notary::disk) == 0)
-        chosen.push_back(presence->self);
+    size_t asked = 0;
+    for (const std::string& address : best) {
+      if (answered.contains(address)) continue;
+      round.ask(address, Beat{});
+      ++asked;
+    }
+    for (; asked > 0; --asked) {
+      const Round::Arrival arrival = round.next();
+      const Result<Presence> presence = arrival.as<Presence>();
+      if (presence && presence->can_write) answered[arrival.address] = presence->self;
+    }
+    if (!best.empty()) chosen.clear();
+    for (const std::string& address : best) {
+      const auto found = answered.find(address);
+      if (found == answered.end() || std::ranges::count(chosen, found->second.disk, &Notary::disk) > 0) {
+        unfit.insert(address);
+      } else {
+        chosen.push_back(found->second);
+      }
     }
   }
   if (chosen.empty()) return fail("no host can serve as a notary: `ccr doctor` says why");

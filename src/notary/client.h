@@ -37,7 +37,7 @@ class Client {
   // goes into etcd unchanged, and the result is the latest sealed one to which its notaries lead.
   Result<protocol::Lookup> put_back(const protocol::Record& held);
 
-  // For a first or a forced record: up to five hosts that have just answered, its members' hosts first.
+  // For a first or a forced record: up to five hosts that have just answered, spread over racks.
   // Fails if no host will do.
   Result<std::vector<protocol::Notary>> choose_notaries(const protocol::Record& record);
 

@@ -72,12 +72,32 @@ void Beats::run(const std::stop_token& stop) {
     const Time now = Clock::now();
     send_all(follow_interests(now), now);
     publish();
+    const Time next_tick = share_tick();
     if (dialed_.empty() && accepted_.empty()) {
-      loop_.run_once(Time::max());
+      loop_.run_once(next_tick);
     } else {
       await_turn(now + kBeatInterval, stop);
     }
   }
+}
+
+Beats::SharedTick::SharedTick(Beats& beats, Duration interval, std::function<void()> tick) : beats_(beats) {
+  const std::lock_guard lock(beats_.tick_mutex_);
+  beats_.tick_ = std::move(tick);
+  beats_.tick_interval_ = interval;
+  beats_.loop_.mailbox().wake();
+}
+
+Beats::SharedTick::~SharedTick() {
+  const std::lock_guard lock(beats_.tick_mutex_);
+  beats_.tick_ = nullptr;
+}
+
+Time Beats::share_tick() {
+  const std::lock_guard lock(tick_mutex_);
+  if (!tick_) return Time::max();
+  tick_();
+  return Clock::now() + tick_interval_;
 }
 
 // Only a handshake is worth waking for.

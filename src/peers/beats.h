@@ -36,6 +36,18 @@ class Beats {
     std::atomic<Time> due = Time::max();  // of its next turn, or the start of this one
   };
 
+  // While this lasts, the thread also calls `tick` after each beat, or with no links once in `interval`. So
+  // an idle process has one timer. `tick` must not block.
+  class SharedTick {
+   public:
+    SharedTick(Beats& beats, Duration interval, std::function<void()> tick);
+    SharedTick(const SharedTick&) = delete;
+    ~SharedTick();
+
+   private:
+    Beats& beats_;
+  };
+
   explicit Beats(net::Security security);
 
   // As Network::vouches_for. The beats go on while somebody asks every few seconds. If `copy` dials the
@@ -66,6 +78,7 @@ class Beats {
   };
 
   void run(const std::stop_token& stop);
+  Time share_tick();  // returns when the next is due
   void await_turn(Time due, const std::stop_token& stop);
   std::set<protocol::PeerId> follow_interests(Time now);  // returns this process's stuck copies
   void send_all(const std::set<protocol::PeerId>& stuck, Time now);
@@ -74,6 +87,9 @@ class Beats {
   static net::Link::Handlers handlers_for(Line& line);
 
   const net::Security security_;
+  std::mutex tick_mutex_;
+  std::function<void()> tick_;
+  Duration tick_interval_{};
   std::mutex mutex_;
   std::map<net::Address, Interest> interests_;  // the rest belongs to the thread
   net::Loop loop_;

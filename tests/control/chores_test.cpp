@@ -15,7 +15,9 @@ class ChoresTest : public testing::Test {
 
   copy::Workers workers_;
   Chores chores_{workers_};
-  std::jthread thread_{std::bind_front(&Chores::run, &chores_)};
+  std::jthread thread_{[this](const std::stop_token& stop) {
+    while (sleep_unless_stopped(Chores::kTick, stop)) chores_.tick(Clock::now());
+  }};
 };
 
 TEST_F(ChoresTest, AStepThatHangsDelaysNoOtherAndEndsWithItsHandle) {

@@ -83,6 +83,36 @@ TEST_F(Moves, APrimaryDoesNotReturnToAHostThatStarvedIt) {
   EXPECT_EQ(next(), (Move{Role::kPrimary, "a1"}));
 }
 
+TEST_F(Moves, APrimaryReturnsToItsRackAndToItsNamedHost) {
+  place("b1", "as", "a2");
+  EXPECT_TRUE(control::is_out_of_place(record, hosts));
+  EXPECT_EQ(next(), (Move{Role::kStandby, "a1"}));
+  place("b1", "a1", "a2");
+  EXPECT_EQ(next(), (Move{Role::kPrimary, "a1"}));
+  record.spec.preferred_primary = "b2";
+  place("a1", "as", "a2");
+  EXPECT_EQ(next(), (Move{Role::kStandby, "b2"}));
+  host("b2").draining = true;
+  EXPECT_EQ(next(), std::nullopt);
+}
+
+TEST_F(Moves, OnlyARacksOwnStandbyCountsOnRoomThatItHasLent) {
+  for (const char* name : {"as", "bs"})
+    host(name).memory_lent = host(name).memory_used = host(name).memory_capacity;
+  place("a1", "b1", "a2");
+  EXPECT_EQ(next(), (Move{Role::kStandby, "as"}));
+  host("as").memory_lent = 0;
+  EXPECT_EQ(next(), std::nullopt);
+}
+
+TEST_F(Moves, AWitnessThatIsToOutliveTheRackStaysOutside) {
+  record.spec.survives_rack = true;
+  place("a1", "as", "b2");
+  EXPECT_FALSE(control::is_out_of_place(record, hosts));
+  record.spec.preferred_witness = "a2";
+  EXPECT_EQ(next(), std::nullopt);
+}
+
 TEST_F(Moves, ReplicasReturnToTheirRoleAndRack) {
   place("a1", "b1", "b2");
   EXPECT_EQ(next(), (Move{Role::kStandby, "as"}));

@@ -43,8 +43,16 @@ Cluster::Cluster(World& in, const Shape& of, const Cluster* beside)
     switchboard.machines[host->machine.name()] = &host->machine;
     notaries.start(*host);
   }
+  if (shape.racks > 0) {
+    SharedDisks::Racks racks;
+    for (const Host* host : all_hosts())
+      racks.emplace(host->machine.name(), fmt::format("r{}", racks.size() % shape.racks));
+    share_disks({.racks = std::make_shared<SharedDisks::Racks>(racks), .by_rack = shape.survives_rack});
+  }
   const Member first{new_id(), Role::kPrimary, hosts.at(shape.first_host).machine.name(), {}};
   Record created{.primary = first};
+  created.spec.rack = shared_disks.rack_of(first.host);
+  created.spec.survives_rack = shape.survives_rack;
   created.spec.fixed_epoch_ns = shape.fixed_epoch / 1ns;
   if (shape.dials) created.spec.streams = StreamKind::kExtended;
   if (shape.has_address) {
@@ -239,6 +247,7 @@ Result<Member> Cluster::place(Copy& asker, const HostWish& wish) {
     const Machine& machine = host.machine;
     const bool answers = machine.running && !machine.paused() && asker.machine().talks_to(machine);
     const bool suits = std::ranges::count(wish.avoid, machine.name()) == 0 &&
+                       std::ranges::count(wish.avoid_racks, rack_of(host)) == 0 &&
                        (wish.wanted.empty() || wish.wanted == machine.name());
     const bool has_role = wish.here ? &host == &asker.host() : host.takes_witnesses || wish.any_disk;
     if (!answers || !suits || (wish.role == Role::kWitness && !has_role)) continue;
@@ -250,6 +259,9 @@ Result<Member> Cluster::place(Copy& asker, const HostWish& wish) {
     return (host->machine.name() == shape.standby_host) != (wish.role == Role::kStandby);
   };
   if (!std::ranges::all_of(candidates, is_misplaced)) std::erase_if(candidates, is_misplaced);
+  const auto is_in_other_rack = [&](const Host* host) { return rack_of(*host) != record().spec.rack; };
+  if (wish.role != Role::kWitness && !std::ranges::all_of(candidates, is_in_other_rack))
+    std::erase_if(candidates, is_in_other_rack);
   if (candidates.empty() && !wish.shunned.empty()) return fail("{} is passed over", wish.shunned.front());
   if (candidates.empty()) return fail("no host has room for a {}", name_of(wish.role));
 

@@ -32,6 +32,8 @@ struct Shape {
   bool has_address = false;          // in place of gateways
   uint64_t client_loss_percent = 0;  // of its packets. As many are late, or come twice
   size_t first_host = 0;
+  size_t racks = 0;  // hosts are dealt out to them like cards
+  bool survives_rack = false;
   std::string standby_host;  // if not empty, it takes the standby while it can, and nothing else
 };
 
@@ -126,6 +128,10 @@ class Cluster {
   void share_disks(const SharedDisks& shared) {  // every host knows at once
     shared_disks = shared;
     observer.on_disks_shared(shared);
+  }
+
+  std::string rack_of(const Host& host) const {
+    return std::string(shared_disks.rack_of(host.machine.name()));
   }
 
   // Of a host or a gateway.

@@ -227,6 +227,10 @@ void Copy::swap(const Record& record, int64_t expected_revision) {
 
 NotaryHealth Copy::notary_health(const Notary& notary) { return cluster_.notaries.health(host_, notary); }
 
+std::vector<Notary> Copy::spread_notaries(const Record& record) {
+  return cluster_.notaries.spread(host_, record);
+}
+
 std::vector<Notary> Copy::spare_notaries(const Record& record) {
   return cluster_.notaries.spares(host_, record);
 }

@@ -70,6 +70,7 @@ class Copy final : public Endpoint, private Environment {
   void remember(const Record& record) override;
   NotaryHealth notary_health(const Notary& notary) override;
   std::vector<Notary> spare_notaries(const Record& record) override;
+  std::vector<Notary> spread_notaries(const Record& record) override;
   void send_note(const Notary& to, const NoteRequest& note, bool is_awaited) override;
   void ask_after_witness(const Member& witness) override;
   Ticket store_term(Term term) override;

@@ -223,6 +223,21 @@ std::vector<Host*> Notaries::by_merit(const Record& record) {
   return hosts;
 }
 
+std::vector<Site> Notaries::sites_of(const std::vector<Notary>& list) {
+  std::vector<Site> sites;
+  sites.reserve(list.size());
+  for (const Notary& notary : list)
+    sites.push_back({notary.host, cluster_.rack_of(cluster_.host_named(notary.host))});
+  return sites;
+}
+
+std::vector<Notary> Notaries::best_of(const std::vector<Notary>& ranked, const Record& record) {
+  std::vector<Notary> best;
+  for (const Site& site : choose_seats(sites_of(ranked), record.spec.rack))
+    best.push_back(*std::ranges::find(ranked, site.host, &Notary::host));
+  return best;
+}
+
 std::vector<Notary> Notaries::spares(Host& asker, const Record& record) {
   std::vector<Notary> found;
   for (const Host* host : by_merit(record)) {
@@ -230,16 +245,33 @@ std::vector<Notary> Notaries::spares(Host& asker, const Record& record) {
     const NotaryHealth seen = health(asker, host->as_notary());
     if (seen.state == NotaryHealth::State::kWell) found.push_back(seen.current);
   }
-  return found;
+  if (cluster_.shape.racks == 0) return found;
+  std::vector<Notary> ranked;
+  std::ranges::copy_if(record.notaries, std::back_inserter(ranked),
+                       [&](const Notary& one) { return health(asker, one).is_fit(); });
+  ranked.insert(ranked.end(), found.begin(), found.end());
+  std::vector<Notary> best = best_of(ranked, record);
+  std::erase_if(best, [&](const Notary& one) { return std::ranges::count(found, one) == 0; });
+  return best;
+}
+
+std::vector<Notary> Notaries::spread(Host& asker, const Record& record) {
+  const auto crowding = [&](const std::vector<Notary>& list) {
+    return crowding_of(sites_of(list), record.spec.rack);
+  };
+  if (cluster_.shape.racks == 0 || crowding(record.notaries) == Crowding()) return {};
+  std::vector<Notary> ranked = record.notaries;
+  std::ranges::copy(spares(asker, record), std::back_inserter(ranked));
+  const std::vector<Notary> best = best_of(ranked, record);
+  return crowding(best) < crowding(record.notaries) ? best : std::vector<Notary>();
 }
 
 std::vector<Notary> Notaries::first_list(const Record& record) {
   std::vector<Notary> list;
   for (const Host* host : by_merit(record)) {
-    if (list.size() < kNotaries && host->answers(host->machine) && host->can_write())
-      list.push_back(host->as_notary());
+    if (host->answers(host->machine) && host->can_write()) list.push_back(host->as_notary());
   }
-  return list;
+  return best_of(list, record);
 }
 
 }  // namespace ccr::sim

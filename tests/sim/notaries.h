@@ -2,6 +2,7 @@
 // and the driver of the shipped Sealing.
 #pragma once
 
+#include "protocol/record/notary_seats.h"
 #include "protocol/record/sealing.h"
 #include "tests/sim/etcd.h"
 #include "tests/sim/seals.h"
@@ -45,6 +46,7 @@ class Notaries {
   void note(Process& client, const Notary& to, const NoteRequest& request, const Answer& answer);  // or null
   NotaryHealth health(Host& asker, const Notary& notary);
   std::vector<Notary> spares(Host& asker, const Record& record);
+  std::vector<Notary> spread(Host& asker, const Record& record);
   std::vector<Notary> first_list(const Record& record);  // of the hosts that are well now
 
   // The truth, for one that asks from that machine.
@@ -68,6 +70,8 @@ class Notaries {
   void sync(Host& host);
   Duration latency(const Machine& from, const Machine& to);
   std::vector<Host*> by_merit(const Record& record);
+  std::vector<Site> sites_of(const std::vector<Notary>& list);
+  std::vector<Notary> best_of(const std::vector<Notary>& ranked, const Record& record);
 
   Cluster& cluster_;
 };

@@ -181,6 +181,13 @@ void Observer::on_release(const Facts& primary, const Position& position, uint64
           "R2: an epoch was released that one host alone holds");
   // What a recorded witness or bridge has synced was checked above, so a power cut now would lose nothing.
   require(names_disk(), "R12: an epoch was released that no disk holds");
+  const auto is_outside_disk = [&](const Member& member) {
+    return member.role == Role::kWitness && backs_it(member) &&
+           disks_.rack_of(member.host) != disks_.rack_of(primary.member.host);
+  };
+  require(!record_.spec.survives_rack || record_.term > position.term ||
+              std::ranges::any_of(record_.replicas, is_outside_disk),
+          "W7: an epoch was released that no witness outside the primary's rack holds");
 }
 
 void Observer::on_releasing(Term term, bool is_taken) {

@@ -287,6 +287,33 @@ void run_on_shared_disks(uint64_t seed, Trace trace) {
   }
 }
 
+void run_across_racks(uint64_t seed, Trace trace) {
+  World world(seed, trace);
+  bool is_stored = false;
+  Shape shape = draw_shape(world.random, true, is_stored);
+  shape.hosts = 6 + world.random.below(4);
+  shape.notaries = kNotaries;
+  shape.racks = 3;
+  shape.survives_rack = true;
+  Cluster cluster(world, shape);
+  Faults faults(cluster);
+  require(cluster.run_until([&] { return cluster.is_protected(); }, kHealWithin), "it was never protected");
+  try {
+    weather_storm(cluster, faults);
+    if (converge(cluster, faults) != Ending::kHealed || cluster.observer.any_host_has_forgotten()) return;
+  } catch (const UnnoticedRollback&) {
+    return world.trace("a second disk went back, which no promise covers");
+  }
+  cluster.trading = true;
+  world.run_for(world.random.between(3s, 4s));  // for the notaries to spread again
+  const std::string lost = fmt::format("r{}", world.random.below(shape.racks));
+  world.trace("FAULT rack {} is lost", lost);
+  for (Host* host : cluster.all_hosts()) {
+    if (cluster.rack_of(*host) == lost) cluster.power_off(host->machine);
+  }
+  require(settle(cluster) && cluster.record().generation == 0, "W7: it did not outlive a rack");
+}
+
 Outcome run(uint64_t seed, Trace trace, bool has_address) {
   World world(seed, trace);
   Random& random = world.random;

@@ -45,5 +45,7 @@ struct Outcome {
 Outcome run(uint64_t seed, Trace trace, bool has_address = false);  // throws a Violation
 // A storm, with all hosts on two disks. It throws as run() does.
 void run_on_shared_disks(uint64_t seed, Trace trace);
+// Many faults for a workload that is to survive a rack. Once it is back, a rack is lost for good.
+void run_across_racks(uint64_t seed, Trace trace);
 
 }  // namespace ccr::sim

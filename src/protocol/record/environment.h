@@ -13,9 +13,11 @@ class NotaryWatch {
 
   // A host beats to each notary that some copy has lately asked about. Cheap, but not for every tick.
   virtual NotaryHealth notary_health(const Notary& notary) = 0;
-  // Hosts that are well and could join that record's notaries, the best first: its members' hosts, and then
-  // its rack's. It may be short until the first beats return.
+  // Hosts that are well and could join that record's notaries, the best first. It may be short until the
+  // first beats return.
   virtual std::vector<Notary> spare_notaries(const Record& record) = 0;
+  // A list that is better spread than the record's (notary_seats.h), and all of which are well. Or none.
+  virtual std::vector<Notary> spread_notaries(const Record& /*record*/) { return {}; }
 };
 
 class RecordEnvironment : public NotaryWatch {

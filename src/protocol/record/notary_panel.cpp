@@ -11,11 +11,13 @@ namespace {
 
 constexpr Duration kLookInterval = 100ms;
 constexpr Duration kGatherSparesFor = 1s;  // by then every host that is well has answered a beat
+constexpr Duration kSpreadInterval = 1s;
 
 }  // namespace
 
 void NotaryPanel::on_record() {
   renewal_.reset();
+  spread_.clear();
   next_look_ = {};
 }
 
@@ -27,7 +29,19 @@ void NotaryPanel::tick(const Record& record, bool renews, Time now) {
   next_look_ = now + (may_pass_soon ? kRetryInterval : kLookInterval);
   if (!renews) return;
   renewal_ = next_list(record, now);
-  if (renewal_ == record.notaries) renewal_.reset();
+  if (renewal_ != record.notaries) return;
+  renewal_.reset();
+  if (!is_well()) return spread_.clear();
+  if (now >= next_spread_) {
+    next_spread_ = now + kSpreadInterval;
+    spread_ = watch_.spread_notaries(record);
+  }
+  if (!spread_.empty()) renewal_ = spread_;
+}
+
+bool NotaryPanel::is_well() const {
+  return seats_.size() >= kNotaries &&
+         std::ranges::all_of(seats_, [](const Seat& seat) { return seat.health.is_fit(); });
 }
 
 void NotaryPanel::look(const Record& record, Time now) {

@@ -35,6 +35,7 @@ class NotaryPanel {
   };
 
   void look(const Record& record, Time now);
+  bool is_well() const;  // it has all its seats, and none needs another holder
   std::vector<Notary> next_list(const Record& record, Time now) const;
 
   NotaryWatch& watch_;
@@ -42,6 +43,8 @@ class NotaryPanel {
   std::optional<Time> lacks_quorum_since_;
   std::optional<std::vector<Notary>> renewal_;
   Time next_look_{};
+  std::vector<Notary> spread_;  // as last asked for
+  Time next_spread_{};
 };
 
 }  // namespace ccr::protocol

@@ -163,21 +163,27 @@ CCR_JSON_FIELDS(Spec, id, name, heap_bytes, image_bytes, port, program_hash, arg
 }  // namespace fields
 }  // namespace
 
-// 0.5.0 would drop a field that it does not know, and serve the workload through gateways. So an address is
-// written in the place of the port's number, and 0.5.0 cannot read such a spec, wherever it meets one.
+// 0.5.0 would drop a field that it does not know, and so serve the workload through gateways, or within one
+// rack. So an address is written in the place of the port's number, and `survives_rack` in that of the rack's
+// name. 0.5.0 cannot read such a spec, wherever it meets one.
 void to_json(Json& json, const Spec& spec) {
   fields::to_json(json, spec);
   if (spec.has_address()) json["port"] = Json::object({{"address", spec.address}, {"number", spec.port}});
+  if (spec.survives_rack) json["rack"] = Json::object({{"survives", spec.rack}});
 }
 
 void from_json(const Json& json, Spec& spec) {
-  const auto port = json.find("port");
+  const auto is_object = [&](const char* field) {
+    return json.contains(field) && json.at(field).is_object();
+  };
   spec.address.clear();
-  if (port == json.end() || !port->is_object()) return fields::from_json(json, spec);
+  spec.survives_rack = is_object("rack");
+  if (!is_object("port") && !spec.survives_rack) return fields::from_json(json, spec);
   Json plain = json;
-  plain["port"] = port->at("number");
+  if (is_object("port")) plain["port"] = json.at("port").at("number");
+  if (spec.survives_rack) plain["rack"] = json.at("rack").at("survives");
   fields::from_json(plain, spec);
-  port->at("address").get_to(spec.address);
+  if (is_object("port")) json.at("port").at("address").get_to(spec.address);
 }
 
 CCR_JSON_FIELDS(Poison, gateway, connection, skip_on_close)

@@ -84,6 +84,7 @@ struct Spec {
   std::vector<PortMapping> port_map{};      // empty for a lone `--port P`; otherwise `port` is its first
   std::vector<std::string> destinations{};  // HOST:PORT, of --connect
   std::string address{};  // such as 10.0.5.17/24, which moves with its primary; empty if gateways serve it
+  bool survives_rack = false;  // no reply leaves before a witness outside the primary's rack has it (W7)
 
   std::vector<uint16_t> ports() const;
   PortMapping mapping_of(uint16_t own_port) const;  // zeros for a lone `--port P`

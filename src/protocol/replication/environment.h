@@ -15,11 +15,12 @@ inline constexpr uint64_t kStopgapBatchBytes = kMiB;  // and then one more entry
 struct HostWish {
   Role role = Role::kStandby;  // kPrimary: to restore from this copy
   std::vector<std::string> avoid;
-  std::string wanted;                  // if not empty, this host or none
-  bool exposed = false;                // no replica on another host is well
-  bool here = false;                   // a witness on the primary's own host, whatever that host's roles
-  bool any_disk = false;               // the same on any other host with room
-  std::vector<std::string> shunned{};  // those of `avoid` that have failed lately
+  std::string wanted;                      // if not empty, this host or none
+  bool exposed = false;                    // no replica on another host is well
+  bool here = false;                       // a witness on the primary's own host, whatever that host's roles
+  bool any_disk = false;                   // the same on any other host with room
+  std::vector<std::string> shunned{};      // those of `avoid` that have failed lately
+  std::vector<std::string> avoid_racks{};  // W7
 };
 
 class ReplicationEnvironment {

@@ -76,7 +76,7 @@ bool Followers::can_spare(const Follower& follower, Time now) const {
   for (const Follower& one : all_) {
     if (&one == &follower || !one.awaited() || one.hardly_runs(now) || one.failure(now, kDropReplicaAfter))
       continue;
-    has_disk |= one.member().role == Role::kWitness && !disks_.lack_log;
+    has_disk |= could_be_last_disk(one) && !disks_.lack_log;
     has_backer |= is_elsewhere(one);
   }
   return has_disk && has_backer;
@@ -90,9 +90,15 @@ bool Followers::has_own_host(const Follower& follower) const {
   return is_elsewhere(follower) && !beside_standby;
 }
 
+bool Followers::could_be_last_disk(const Follower& follower) const {
+  return follower.member().role == Role::kWitness &&
+         (!context_.record().spec.survives_rack ||
+          context_.environment.shared_disks().are_in_two_racks(follower.member().host, context_.self.host));
+}
+
 bool Followers::has_disk(Time now) const {
   return std::ranges::any_of(all_, [&](const Follower& one) {
-    return one.recorded && one.member().role == Role::kWitness && !failure(one, now);
+    return one.recorded && could_be_last_disk(one) && !failure(one, now);
   });
 }
 

@@ -38,6 +38,8 @@ class Followers {
   bool is_well(const Follower& follower, Time now) const;
   std::string why_lagging(const Follower& laggard, Time now) const;
   bool is_elsewhere(const Follower& follower) const { return follower.member().host != context_.self.host; }
+  // A witness on which replies could rest if it were the only one (R12, W7).
+  bool could_be_last_disk(const Follower& follower) const;
   bool has_own_host(const Follower& follower) const;
   // Of those that are in sync and well.
   bool has_disk(Time now) const;

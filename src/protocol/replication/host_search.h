@@ -39,7 +39,15 @@ class HostSearch {
   std::string obstacle() const;  // why the last tries failed
 
  private:
-  enum class Step : uint8_t { kStandby, kWitnessHost, kOwnDisk, kStandbysDisk, kAnyDisk, kMoveHome };
+  enum class Step : uint8_t {
+    kStandby,
+    kWitnessHost,
+    kOwnDisk,
+    kStandbysDisk,
+    kAnyDisk,
+    kMoveHome,
+    kMoveOut
+  };
   struct Replacement {
     Member leaving;
     std::string target;  // or empty
@@ -50,8 +58,10 @@ class HostSearch {
   void hurry();
   void end_round(Time now);
   std::vector<std::string> hosts_to_avoid(Step step, const std::vector<Member>& taken) const;
+  std::vector<std::string> racks_to_avoid(Step step, const Cover& cover, bool is_wanted) const;
   void on_refused(Step step, const std::string& reason, Time now);
   void doubt_own_disk(Time now);
+  void put_off_move(Time now);  // of the second witness
 
   Context context_;
   std::optional<Replacement> replacement_;

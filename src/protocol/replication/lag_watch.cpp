@@ -97,7 +97,7 @@ Index LagWatch::held_by_others(const Follower& follower) const {
   for (const Follower& other : followers_) {
     if (&other == &follower || !other.recorded) continue;
     held = std::min(held, other.held());
-    has_disk |= other.member().role == Role::kWitness;
+    has_disk |= followers_.could_be_last_disk(other);
     has_backer = has_backer || followers_.is_elsewhere(other);
   }
   return has_disk && has_backer ? held : 0;

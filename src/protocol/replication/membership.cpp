@@ -113,7 +113,8 @@ void Membership::admit(Follower& joiner, Set& set) const {
     Set rest = set;
     std::erase(rest, one);
     const Cover cover = cover_of(rest);
-    return std::tuple(cover.witnesses, cover.has_far_witness, gives_way(*one), cover.uses_own_disk,
+    return std::tuple(cover.has_outside_disk, cover.witnesses, cover.has_far_witness, gives_way(*one),
+                      cover.survives_rack ? cover.outside_witnesses == kWitnesses : cover.uses_own_disk,
                       search_.is_stand_in(one->member().host), one != followers_.recorded(Role::kWitness));
   };
   std::erase(set, *std::ranges::max_element(witnesses, {}, merit_without));

@@ -38,6 +38,12 @@ const Follower* Release::restarted_witness(const Record& record) const {
 std::optional<Index> Release::held_by_all() const {
   const auto backs_replies = [&](const Record& record) {
     const auto is_elsewhere = [&](const Member& one) { return one.host != context_.self.host; };
+    const auto is_outside_disk = [&](const Member& one) {
+      return one.role == Role::kWitness &&
+             context_.environment.shared_disks().are_in_two_racks(one.host, context_.self.host);
+    };
+    if (record.spec.survives_rack && std::ranges::none_of(record.replicas, is_outside_disk))
+      return false;  // W7
     // A bridge of 0.4.0 may be handed back for as long as a record names it.
     return !record.bridge && count_witnesses(record) > 0 &&
            std::ranges::any_of(record.replicas, is_elsewhere) && restarted_witness(record) == nullptr;

@@ -77,6 +77,11 @@ Result<> ReplicaSet::replace(Role role, const std::string& host, CopyId leaving)
         (role == Role::kStandby || !search_.is_stand_in(one.member().host)))
       holder = &one.member();
   }
+  for (const Member& one : record.replicas) {  // two witnesses never share a rack (W7)
+    if (record.spec.survives_rack && role == Role::kWitness && one.role == role &&
+        context_.environment.shared_disks().are_in_one_rack(one.host, host) && one.host != context_.self.host)
+      holder = &one;
+  }
   Follower* follower = followers_.find(leaving == 0 && holder != nullptr ? holder->id : leaving);
   if (follower == nullptr || !follower->is_named()) return {};  // its place is vacant already
   if (!follower->is_current()) {
@@ -400,7 +405,7 @@ std::string ReplicaSet::why_needless(const Recruit& recruit, Time now) {
     return others.has_enough_disks() ? "a replica on another host is needed first" : "a disk is needed first";
   }
   if (member.role == Role::kWitness && others.lacks_witness()) return "the other witness is on that disk";
-  if (member.host == context_.self.host && !others.uses_own_disk) {
+  if (others.is_better_second(member)) {
     if (is_disputed) return "the copies differ";
     return others.has_vacancy() ? "another replica is needed first" : "";
   }

@@ -47,10 +47,12 @@ std::string Shortfalls::describe_lack_of_disk() const {
     if (const std::optional<Failure> failure = followers.failure(one, now))
       lacks.push_back(fmt::format("{} has failed ({})", describe(one.member()), failure->reason));
   }
-  if (lacks.empty()) lacks.emplace_back("there is no witness");
+  const bool survives_rack = context.record().spec.survives_rack;
+  if (lacks.empty()) lacks.emplace_back(survives_rack ? "there is no such witness" : "there is no witness");
   const std::string arbiter = awaited_arbiter();
-  return fmt::format("no disk can keep replies: {}{}{}", fmt::join(lacks, ", and "),
-                     arbiter.empty() ? "" : "; waiting for " + arbiter, set.describe_repair());
+  return fmt::format("no disk {}can keep replies: {}{}{}", survives_rack ? "outside the rack " : "",
+                     fmt::join(lacks, ", and "), arbiter.empty() ? "" : "; waiting for " + arbiter,
+                     set.describe_repair());
 }
 
 std::optional<std::string> Shortfalls::describe_shared_disk() const {

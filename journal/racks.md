@@ -1,0 +1,44 @@
+# Racks as failure domains
+
+## The problem
+
+A rack was treated as if it could not fail. Every copy and all five notaries of a workload were in it. So three dead hosts could stop a workload beside a current standby
+([bug 1805](bugs/bug-1805-few-hosts-stop-protected-workloads.md)), and a lost rack took its workloads with it, beside an empty one.
+
+## Notaries
+
+One pure function, `choose_seats`, picks five hosts from a ranked list, and `crowding_of` orders lists. `create`, the replacement of a dead notary, the move to a better list and the simulator all use them.
+A primary swaps only for a list that is strictly less crowded, so no two moves undo each other. It dials nobody until the listing alone shows such a list, and so a cluster of one rack pays nothing at rest.
+
+| Option | Against |
+|---|---|
+| Put a rack's third host last among the candidates (the prototype) | It ignores the seats that are held, so a replacement may be a rack's third. Running workloads never move. |
+| With two racks, three and two in either | Three in the other rack let that rack's loss stop this one's workloads. So only the workload's own rack may hold a quorum. |
+| Always prefer hosts that run no primary | In a fleet those are the twenty standby hosts. Each would sign for sixty workloads, and is the busiest machine of its rack. |
+| **Two in a rack; with too few racks, hosts that run no primary first** | Chosen. |
+
+## `--survive rack`
+
+The rule is that a disk outside the rack has each reply. The choice is what happens while that disk is late or lost. Only the last was built, and its fallback is the first.
+
+| Option | One host's death | The rack's loss | Between racks |
+|---|---|---|---|
+| A home witness and one outside, and replies wait for that | Replies wait for a whole fill, which is half a minute at 16 GiB | Back unaided, after a fill | One stream |
+| The same, with a stopgap log on some host outside | A pause | During a lag it needs `ccr recover`, since no witness in sync is left. No host but the primary's and the standby's can keep a log | One |
+| The standby outside too | A pause | A pause | Two, but a rack no longer uses its own standby host and link |
+| **Both witnesses outside, in two racks** | A pause, with no fill for a primary's death | Back unaided, with no fill | Two |
+
+It needed little that is new. For such a workload the hosts of a rack count as one disk, so W6 already keeps the witnesses in two racks, and logs beside the primary while one lags. W7 adds that the last witness outside is never set aside, as R12 says of the last witness.
+Nothing in a restore changed.
+
+Two witnesses in one other rack would also spare the wait for a fill. But that rack's loss would leave no disk with the image, so the second goes home instead.
+
+**Racks come from the list of hosts, and not from the record.** A member that carried its rack would have made the rule a pure function of the record. But 0.5.0 drops fields that it does not know, so two versions would sign different records under one number, and `set` would have to rewrite every member.
+A rack that is not known counts as the primary's, so a gap costs time. A host that is carried into the primary's rack with its disk is believed to be outside until it is listed again, which takes seconds.
+
+**The setting is a format.** The spec's `rack` becomes an object, which 0.5.0 cannot read anywhere, and etcd's value gets format 3. Values sort by their format first, so a swap that changes it compares against the stored one's.
+`set` refuses while any copy or notary is on such a host, since three old notaries would never seal that swap. It moves a witness out first, or replies would wait for the fill.
+
+## Status
+
+`survives` is computed from the record and the list of hosts alone, by taking away each host and each rack in turn. Room is counted by killing the fullest host again and again, and packing its copies into the rest.
