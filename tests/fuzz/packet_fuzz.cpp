@@ -43,7 +43,7 @@ void fuzz_primary(Reader reader) {
   Time now(1h);
   tcp::TestCheckpoint checkpoint;
   std::map<uint16_t, tcp::Header> last_said;
-  const tcp::ModelHost::Wire wire{
+  const tcp::ModelKernel::Wire wire{
       [&](const tcp::Packet& packet) { last_said[packet.segment.tuple.peer_port] = packet.segment.header; },
       [] {}};
   std::optional<tcp::ModelHost> host(std::in_place, checkpoint, wire, 1, now);
