@@ -53,7 +53,7 @@ void fuzz_primary(Reader reader) {
     if ((choices & 1) != 0) host->receive(make_packet(reader, last_said));
     if ((choices & 2) != 0 && host->guest().epochs_in_flight() > 0) host->release_epoch(now + 60ms);
     now += 1ms * (1 << (choices >> 4));
-    host->tick_kernel();
+    host->kernel().tick();
     host->run();
     if ((choices & 4) == 0) continue;
     if (const auto entry = host->close_epoch_if_wanted()) checkpoint.apply(*entry);
