@@ -137,7 +137,7 @@ class Streams {
     const bool packs_words = effort == Effort::kNone && version_ != kDeltaVersion;
     for (const Bytes* stream : {&masks_, &values_})
       write_stream(*stream, packs_words ? Search::kWords : unless_stored(Search::kRepeats), out);
-    if (version_ == kSplitDeltaVersion) split_.write(out);
+    if (version_ == kSplitDeltaVersion) split_.write(effort != Effort::kNone, out);
     page_writer_.write(pages_, packing, out);
   }
 
@@ -174,7 +174,7 @@ class Encoder::State {
       std::erase_if(records_, [](const Record& record) { return record.kind == RawKind::kCheck; });
     if (records_.empty()) return {};
     packing_ = choose_packing(effort, form, std::ranges::count_if(records_, is_dense));
-    form_ = effort == Effort::kNone ? form : std::min(form, Form::kFlat);
+    form_ = form;
     layout_ = {};
     sweep_next_.reset();
     guests_sweep_ = {};

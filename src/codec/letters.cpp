@@ -38,7 +38,7 @@ size_t packed_size(size_t letters) { return (letters + kGroupSize - 1) / kGroupS
 
 }  // namespace
 
-void write_letters(Simd simd, ByteView letters, Bytes& out) {
+bool write_letters(Simd simd, ByteView letters, Bytes& out) {
   const size_t start = out.size(), size = letters.size();
   Writer(out).varint(size << 1 | 1);
   const size_t first = out.size();
@@ -57,18 +57,23 @@ void write_letters(Simd simd, ByteView letters, Bytes& out) {
     }
     return others - packed;
   });
-  if (taken < size) return out.resize(first + taken);
-  out.resize(start);
+  out.resize(taken < size ? first + taken : start);
+  if (taken < size) return true;
   Writer(out).varint(size << 1);
   append(out, letters);
+  return false;
 }
 
-std::optional<size_t> read_letters(Simd simd, Reader& from, std::span<uint8_t> letters) {
+std::optional<size_t> read_letters(Simd simd, ByteView coded, std::span<uint8_t> letters) {
+  Reader from(coded);
   const uint64_t header = from.varint(), size = header >> 1;
   if (size > letters.size()) return std::nullopt;
   const ByteView packed = from.raw(header % 2 == 0 ? size : packed_size(size));
   if (!from.ok()) return std::nullopt;
-  if (header % 2 == 0) return store_bytes(letters.data(), packed) - letters.data();
+  if (header % 2 == 0) {
+    store_bytes(letters.data(), packed);
+    return from.finished() ? std::optional(size) : std::nullopt;
+  }
   isa::run(simd, [&from, letters, packed, size](auto isa) {
     for (size_t at = 0; at < size; at += kGroupSize) {
       const ByteVector both = load<ByteVector>(&packed[at / 2]), low = both & 0xf, high = both >> 4;
@@ -78,7 +83,7 @@ std::optional<size_t> read_letters(Simd simd, Reader& from, std::span<uint8_t> l
         group[std::countr_zero(marks)] = from.fixed<uint8_t>();
     }
   });
-  return from.ok() ? std::optional(size) : std::nullopt;
+  return from.finished() ? std::optional(size) : std::nullopt;
 }
 
 }  // namespace ccr::codec

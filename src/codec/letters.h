@@ -9,9 +9,9 @@
 
 namespace ccr::codec {
 
-// Both may touch 32 bytes past the end of `letters`.
-void write_letters(Simd simd, ByteView letters, Bytes& out);
+// Both may touch 32 bytes past the end of `letters`. This one returns whether they were worth packing.
+bool write_letters(Simd simd, ByteView letters, Bytes& out);
 // Returns how many there were. Nothing if they are malformed, or do not fit.
-std::optional<size_t> read_letters(Simd simd, Reader& from, std::span<uint8_t> letters);
+std::optional<size_t> read_letters(Simd simd, ByteView coded, std::span<uint8_t> letters);
 
 }  // namespace ccr::codec

@@ -21,6 +21,7 @@ enum Form : uint8_t { kPlain, kMasked, kEdited, kSpelled };
 constexpr int kFormBits = 2;
 constexpr size_t kNumbers = 64;
 constexpr size_t kMaxHeadSize = 6;
+constexpr size_t kMaxControlSize = 8 * kMiB;
 
 // An edit has the bytes to keep in its high half, and the new letters in its low half.
 constexpr size_t kMaxLetters = 15;
@@ -206,7 +207,7 @@ void Pieces::choose_kinds(Simd simd) {
   });
 }
 
-void PieceWriter::write(Simd simd, const Pieces& pieces, Bytes& out) {
+void PieceWriter::write(Simd simd, const Pieces& pieces, bool compresses, Bytes& out) {
   plain_.clear();
   const Written start{control_.reserve(2 * pieces.size + kMaxHeadSize * pieces.list.size()),
                       letters_.reserve(pieces.size)};
@@ -231,7 +232,9 @@ void PieceWriter::write(Simd simd, const Pieces& pieces, Bytes& out) {
         to.control[0] = distance << kFormBits | kEdited;
         const std::optional<Written> edited = write_edits(
             isa, view, bytes + models.back(distance), {store_varint(to.control + 1, piece.size), to.letters});
-        if (edited && (edited->control - to.control) + (edited->letters - to.letters) <= std::ssize(view)) {
+        // zstd finds more in prose that is left whole.
+        const ptrdiff_t most = compresses ? piece.size * 2 / 3 : piece.size;
+        if (edited && (edited->control - to.control) + (edited->letters - to.letters) <= most) {
           to = *edited;
         } else {
           to = {store_head(to.control, kSpelled, piece.size), store_bytes(to.letters, view)};
@@ -241,25 +244,28 @@ void PieceWriter::write(Simd simd, const Pieces& pieces, Bytes& out) {
     }
     return to;
   });
-  Writer writer(out);
-  writer.varint(pieces.size);
-  writer.sized({start.control, end.control});
-  write_letters(simd, {start.letters, end.letters}, out);
-  write_stream(plain_, Search::kWords, out);
+  Writer(out).varint(pieces.size);
+  write_stream({start.control, end.control}, compresses ? Search::kBytes : Search::kNothing, out);
+  packed_.clear();
+  const bool are_digits = write_letters(simd, {start.letters, end.letters}, packed_);
+  write_stream(packed_, compresses && !are_digits ? Search::kRepeats : Search::kNothing, out);
+  write_stream(plain_, compresses ? Search::kRepeats : Search::kWords, out);
 }
 
 bool PieceReader::read(Simd simd, Reader& from, size_t max_size, Pieces& pieces) {
   pieces.list.clear();
   pieces.size = 0;
   const size_t total = from.varint();
-  const ByteView all_control = from.sized();
   if (total > max_size) return false;
-  const std::optional<size_t> letter_count = read_letters(simd, from, {letters_.reserve(total), total});
-  const Result<ByteView> all_plain = read_stream(from, total, scratch_);
-  if (!letter_count || !all_plain) return false;
+  const Result<ByteView> all_control = read_stream(from, kMaxControlSize, scratch_[0]);
+  const Result<ByteView> packed = read_stream(from, total + kMaxHeadSize, scratch_[1]);
+  const Result<ByteView> all_plain = read_stream(from, total, scratch_[2]);
+  if (!all_control || !packed || !all_plain) return false;
+  const std::optional<size_t> letter_count = read_letters(simd, *packed, {letters_.reserve(total), total});
+  if (!letter_count) return false;
   uint8_t* const bytes = pieces.bytes.reserve(total);
   return isa::run(simd, [&](auto isa) {
-    Reader control(all_control), plain(*all_plain);
+    Reader control(*all_control), plain(*all_plain);
     const uint8_t *letters = letters_.data(), *const letters_end = letters + *letter_count;
     Models models;
     size_t at = 0, binary_end = 0;

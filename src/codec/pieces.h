@@ -3,6 +3,8 @@
 // docs/formats/delta.md has the format, and journal/split-lines.md the figures.
 #pragma once
 
+#include <array>
+
 #include "base/wire.h"
 #include "codec/diff.h"
 
@@ -49,11 +51,12 @@ struct Pieces {
 
 class PieceWriter {
  public:
-  void write(Simd simd, const Pieces& pieces, Bytes& out);
+  // With `compresses`, zstd has what is left.
+  void write(Simd simd, const Pieces& pieces, bool compresses, Bytes& out);
 
  private:
   PaddedBytes control_, letters_;
-  Bytes plain_;
+  Bytes plain_, packed_;
 };
 
 class PieceReader {
@@ -63,7 +66,7 @@ class PieceReader {
 
  private:
   PaddedBytes letters_;
-  Bytes scratch_;
+  std::array<Bytes, 3> scratch_;
 };
 
 }  // namespace ccr::codec

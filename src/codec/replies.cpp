@@ -128,7 +128,8 @@ const Pieces* full_lines_in(ByteView delta) {
 }  // namespace
 
 void encode_replies(std::span<const ByteView> pieces, ByteView delta, Effort effort, Bytes& out) {
-  if (const Pieces* lines = full_lines_in(delta)) return encode_split_replies(pieces, *lines, out);
+  if (const Pieces* lines = full_lines_in(delta))
+    return encode_split_replies(pieces, *lines, effort != Effort::kNone, out);
   thread_local ReplyWriter writer;
   writer.write(pieces, delta, effort, out);
 }

@@ -97,18 +97,18 @@ void SplitLinesWriter::write_full_numbers() {
   }
 }
 
-void SplitLinesWriter::write(Bytes& out) {
+void SplitLinesWriter::write(bool compresses, Bytes& out) {
   LastFullLines& last = last_full_lines;
   full_.size = used_.full * kLineSize;
   full_.cut_at_texts(simd_);
   last.coded.clear();
-  piece_writer_.write(simd_, full_, last.coded);
+  piece_writer_.write(simd_, full_, compresses, last.coded);
   std::swap(full_, last.pieces);
 
   section_.clear();
   Writer writer(section_);
   writer.sized(last.coded);
-  writer.sized({names_.data(), used_.partial});
+  write_stream({names_.data(), used_.partial}, compresses ? Search::kBytes : Search::kNothing, section_);
   std::fill_n(codes_.data() + used_.codes, kMostPerCode, 0);
   writer.sized({codes_.data(), used_.codes + kMostPerCode});
   write_stream({words_.data(), used_.words}, Search::kWords, section_);
@@ -127,12 +127,13 @@ bool SplitLinesReader::read(ByteView section) {
   Reader reader(section), pieces(reader.sized());
   if (!piece_reader_.read(simd_, pieces, kMaxFlatDeltaSize, pieces_) || !pieces.finished()) return false;
   full_ = Reader(pieces_.view());
-  names_ = Reader(reader.sized());
+  const Result<ByteView> names = read_stream(reader, kMaxFlatDeltaSize, scratch_[0]);
+  names_ = Reader(names.value_or(ByteView()));
   codes_ = Reader(reader.sized());
-  const Result<ByteView> words = read_stream(reader, kMaxFlatDeltaSize, scratch_);
+  const Result<ByteView> words = read_stream(reader, kMaxFlatDeltaSize, scratch_[1]);
   words_ = Reader(words.value_or(ByteView()));
   runs_ = Reader(reader.rest());
-  return words && reader.ok() && codes_.remaining() >= kMostPerCode;
+  return names && words && reader.ok() && codes_.remaining() >= kMostPerCode;
 }
 
 Lines SplitLinesReader::take_partial(size_t count, PageNumber page_count) {

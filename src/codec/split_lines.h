@@ -28,7 +28,7 @@ class SplitLinesWriter {
   // read after the words.
   bool add(const Lines& lines, PageNumber page_count);
   LineCounts counts() const { return {used_.partial, used_.full}; }
-  void write(Bytes& out);  // as one stream
+  void write(bool compresses, Bytes& out);  // as one stream
 
  private:
   struct Used {
@@ -78,7 +78,7 @@ class SplitLinesReader {
   LineNumber next_partial_ = 0, next_full_ = 0;
   uint64_t left_in_run_ = 0;
   std::array<LineHead, kLinesPerRecord> heads_;
-  Bytes scratch_;
+  std::array<Bytes, 2> scratch_;
   Pieces pieces_;
   PieceReader piece_reader_;
 };

@@ -68,7 +68,7 @@ Quote find_in_order(ByteView reply, ByteView lines, const NextText& next) {
 
 class ReplyWriter {
  public:
-  void write(std::span<const ByteView> outputs, const Pieces& lines, Bytes& out) {
+  void write(std::span<const ByteView> outputs, const Pieces& lines, bool compresses, Bytes& out) {
     size_t size = 0;
     for (const ByteView output : outputs) size += output.size();
     plan_.clear();
@@ -84,7 +84,7 @@ class ReplyWriter {
     }
     own_.choose_kinds(simd_);
     write_stream(plan_, Search::kNothing, out);
-    piece_writer_.write(simd_, own_, out);
+    piece_writer_.write(simd_, own_, compresses, out);
   }
 
  private:
@@ -138,9 +138,10 @@ class ReplyWriter {
 
 }  // namespace
 
-void encode_split_replies(std::span<const ByteView> outputs, const Pieces& lines, Bytes& out) {
+void encode_split_replies(std::span<const ByteView> outputs, const Pieces& lines, bool compresses,
+                          Bytes& out) {
   thread_local ReplyWriter writer;
-  writer.write(outputs, lines, out);
+  writer.write(outputs, lines, compresses, out);
 }
 
 Result<Bytes> decode_split_replies(ByteView coded, const Pieces& lines, size_t size) {

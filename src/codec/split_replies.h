@@ -7,7 +7,8 @@
 
 namespace ccr::codec {
 
-void encode_split_replies(std::span<const ByteView> outputs, const Pieces& lines, Bytes& out);
+void encode_split_replies(std::span<const ByteView> outputs, const Pieces& lines, bool compresses,
+                          Bytes& out);
 Result<Bytes> decode_split_replies(ByteView coded, const Pieces& lines, size_t size);
 
 }  // namespace ccr::codec

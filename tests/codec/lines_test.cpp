@@ -107,7 +107,19 @@ TEST_F(LinesTest, OnlySplitLinesAreNewTo050) {
   const Bytes split = encode(raw(), Form::kSplit).value();
   EXPECT_EQ(split[0], kSplitDeltaVersion);
   EXPECT_EQ(whole_page_bytes(split), 0);
-  EXPECT_EQ(encode(raw(), Form::kSplit, Effort::kLight).value()[0], kFlatDeltaVersion);
+}
+
+TEST_F(LinesTest, WithEffortSplitLinesOfProseShrinkAsOthersDo) {
+  for (const size_t length : {100, 400, 4000}) {
+    store_at_random(0);
+    for (LineNumber line = 0; line < 400; ++line) save(line);
+    std::ranges::copy(text(random, 400 * kLineSize), primary.begin());
+    for (size_t at = 0; at < 400 * kLineSize; at += length) primary[at] = 0;
+    EXPECT_LT(encode(raw(), Form::kSplit, Effort::kLight).value().size(),
+              encode(raw(), Form::kFlat, Effort::kLight).value().size() * 5 / 4)
+        << length;
+    primary = noise(random, primary.size());
+  }
 }
 
 TEST_F(LinesTest, SplitLinesKeepTheirPlaceAmongOtherChanges) {

@@ -42,7 +42,7 @@ class PiecesTest : public testing::Test {
   Bytes write(Simd simd, bool keeps_places) {
     keeps_places ? pieces.choose_kinds(simd) : pieces.cut_at_texts(simd);
     Bytes coded;
-    writer.write(simd, pieces, coded);
+    writer.write(simd, pieces, compresses, coded);
     return coded;
   }
 
@@ -54,6 +54,7 @@ class PiecesTest : public testing::Test {
 
   Random random{5};
   uint64_t sequence = 9990;
+  bool compresses = false;
   Pieces pieces, again;
   PieceWriter writer;
   PieceReader reader;
@@ -62,6 +63,7 @@ class PiecesTest : public testing::Test {
 TEST_F(PiecesTest, EveryInstructionSetWritesTheSameAndReadsIt) {
   for (int round = 0; round < 1500; ++round) {
     fill_at_random(random() % 100);
+    compresses = round % 3 == 0;
     const Bytes coded = write(Simd::kPortable, round % 2 == 0);
     for (const Simd simd : supported_simd()) {
       ASSERT_EQ(write(simd, round % 2 == 0), coded) << "round " << round;
@@ -120,9 +122,8 @@ TEST(Letters, DigitsTakeHalfAByteAndEveryByteComesBack) {
       Bytes coded;
       write_letters(simd, digits, coded);
       EXPECT_LT(coded.size(), digits.size() / 2 + 30);
-      Reader from(coded);
-      ASSERT_EQ(read_letters(simd, from, {again.reserve(500), 500}), digits.size());
-      ASSERT_TRUE(from.finished() && std::ranges::equal(digits, std::span(again.data(), digits.size())));
+      ASSERT_EQ(read_letters(simd, coded, {again.reserve(500), 500}), digits.size());
+      ASSERT_TRUE(std::ranges::equal(digits, std::span(again.data(), digits.size())));
     }
   }
 }
