@@ -12,7 +12,7 @@
 namespace ccr::bench {
 namespace {
 
-constexpr witness::Options kNeverMerge{.log_limit = uint64_t{1} << 60};
+const witness::Options kNeverMerge{.may_merge = false};
 constexpr uint64_t kBytesPerCount = 512;  // of getrusage
 
 Result<> measure(std::string_view name, const std::function<Result<>()>& work) {

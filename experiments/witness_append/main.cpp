@@ -1,5 +1,5 @@
-// The ways to make an append durable that were weighed for the witness, without its formats. Each append is
-// 2,500 bytes. journal/witness-disk.md and journal/witness-submission.md have the figures.
+// The ways to make an append durable that were weighed for the witness, without its formats. In journal/,
+// witness-disk.md, witness-submission.md and rack-bytes.md have the figures.
 #include <fcntl.h>
 #include <linux/aio_abi.h>
 #include <sys/eventfd.h>
@@ -18,13 +18,11 @@
 namespace ccr::bench {
 namespace {
 
-constexpr size_t kAppendSize = 2500;
-constexpr size_t kMostInOneWrite = 256;
-
 struct Way {
   std::string submit = "thread";
   std::string file = "prewritten";
   std::string sync = "fdatasync";
+  size_t append_size = 2500;
   size_t alignment = 4096;
   size_t depth = 1;
   size_t file_size = 32 * kMiB;
@@ -69,8 +67,8 @@ class RawLog : public Log {
   bool can_start() const { return taken_ < flushed_ && in_flight_.size() < way_.depth; }
 
   Write& start() {
-    const size_t count = std::min(flushed_ - taken_, kMostInOneWrite);
-    const size_t size = (count * kAppendSize + way_.alignment - 1) / way_.alignment * way_.alignment;
+    const size_t count = std::min(flushed_ - taken_, kMiB / way_.append_size);
+    const size_t size = (count * way_.append_size + way_.alignment - 1) / way_.alignment * way_.alignment;
     if (way_.file == "prewritten" && end_ + size > way_.file_size) end_ = 0;
     return in_flight_.emplace_back(Write{std::exchange(end_, end_ + size), size, taken_ += count});
   }
@@ -238,6 +236,7 @@ int main(int argc, char** argv) {
   app.add_option("--sync", way.sync, "none is not durable, and shows what the flush costs")
       ->check(CLI::IsMember({"fdatasync", "dsync", "bystander", "none"}));
   app.add_option("--alignment", way.alignment)->check(CLI::IsMember({512, 4096}));
+  app.add_option("--size", way.append_size, "Bytes of each append")->check(CLI::Range(1, 1 << 19));
   app.add_option("--depth", way.depth, "Writes in flight")->check(CLI::Range(1, 8));
   CLI11_PARSE(app, argc, argv);
   const ccr::Result<> done = load.run([&](const ccr::Path& path) -> ccr::Result<std::unique_ptr<Log>> {

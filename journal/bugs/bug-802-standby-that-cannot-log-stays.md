@@ -5,6 +5,6 @@
 - **Cause:** nothing replaces a standby for `Readiness::kNoLog`, and placement does not know of it.
 - **To fix it:** publish it in `HostInfo`, rank such hosts last, and let such a standby give way as a slow one does.
 
-[An unfinished fix](../disk-budget.md#how-far-it-was-tested) does that, and moves the standby only to a host that can log. Its own test and the script passed. With it, a disk that stalls for 2 s starts a resync, which the tests of stalled disks have not met.
+An unfinished patch does that, and moves the standby only to a host that can log. Its own test and the script passed. With it, a disk that stalls for 2 s starts a resync, which the tests of stalled disks have not met.
 
 An earlier attempt also [tightened some tests](../attempts/blocked-refills.patch) of failed disks. Those changes have never been run.

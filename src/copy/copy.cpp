@@ -33,7 +33,7 @@ Copy::Copy(Services& services, protocol::Spec spec, const protocol::Member& memb
                 node_->on_link_lost(peer, lane, loss, Clock::now());
               }},
              &services.prober),
-      spill_(services.data, [this] { return spare_memory(); }) {}
+      spill_(services.disk, [this] { return spare_memory(); }) {}
 
 Copy::~Copy() = default;
 

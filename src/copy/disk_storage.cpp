@@ -64,6 +64,11 @@ std::string DiskStorage::describe_delay(Time now) const {
     return fmt::format("a write has been waiting for its disk for {} s", *waited / 1s);
   if (const auto percent = restored_percent_.lock())
     return fmt::format("a restore has read {}% of it", percent->load());
+  if (const witness::Wait wait = store_->wait(); wait != witness::Wait::kNone) {
+    return wait == witness::Wait::kForMerge
+               ? "its disk is nearly full, and a merge is making room"
+               : "its disk is nearly full of log that an archive, or `ccr verify`, has yet to read";
+  }
   if (!merge_behind_ || now - *merge_behind_ >= kMergeIsNewsFor) return "";
   return fmt::format("it is merging its log ({:.0f}% done), and its disk cannot keep up",
                      100 * store_->merge_progress().value_or(1));

@@ -22,7 +22,8 @@ class DiskStorage final : public Storage {
   void remember(const protocol::Record& record) override { store_->save_record(record); }
 
   Result<protocol::Ticket> stored() override;
-  bool backlogged() const override { return store_->backlogged(); }
+  bool backlogged() const override { return store_->backlogged() || lacks_room(); }
+  bool lacks_room() const override { return store_->wait() != witness::Wait::kNone; }
   Time work(Time now) override;
   uint64_t disk_bytes() const override { return store_->disk_bytes(); }
 
@@ -48,7 +49,8 @@ class DiskStorage final : public Storage {
   // One that has failed for lack of room could still be restored from, once nobody has entries for it.
   void on_entries_offered(Time now) { offered_ = now; }
   bool awaits_room(Time now) const {
-    return witness::is_lack_of_room(stored_.error()) && now - offered_ < kAwaitRoomInterval;
+    return witness::is_lack_of_room(stored_.error()) && now - offered_ < kAwaitRoomInterval &&
+           !store_->could_free_room();
   }
 
  private:

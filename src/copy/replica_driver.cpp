@@ -47,6 +47,7 @@ void ReplicaDriver::report_storage(protocol::Replica& replica, Time now) {
 
 protocol::Credit ReplicaDriver::restrict(protocol::Credit credit) {
   if (!backlogged_) return credit;
+  if (storage_.lacks_room()) return {credit.bytes_per_second, 0};
   const Time now = Clock::now();
   if (now >= next_trickle_ + protocol::kHeartbeatInterval * 2) next_trickle_ = now + kTrickleInterval;
   return {credit.bytes_per_second, now >= next_trickle_ ? 1U : 0U};

@@ -3,6 +3,7 @@
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 
+#include "base/hash.h"
 #include "base/priority.h"
 #include "base/stop.h"
 #include "control/messages.h"
@@ -50,6 +51,11 @@ Duration rest_after_scrub(Duration pass) {
   return std::max(kScrubRest, std::min(kRestPerWork * pass, kLongestCycle - pass));
 }
 
+Duration delay_of_first_scrub(uint64_t bytes, uint64_t random) {
+  const Duration pass = std::chrono::milliseconds(bytes * 1000 / kScrubBytesPerSecond);
+  return Duration(random % ((rest_after_scrub(pass) - kScrubRest).count() + 1));
+}
+
 void StoreHealth::report(const Error& error) {
   if (!witness::is_damage(error)) return;
   std::call_once(once_, [&] {
@@ -63,7 +69,8 @@ std::shared_ptr<StoreHealth> Scrubber::watch(const std::shared_ptr<witness::Stor
   auto health = std::make_shared<StoreHealth>(store);
   const std::lock_guard lock(mutex_);
   for (const Part part : {Part::kManifestAndRecord, Part::kImage, Part::kLog})
-    new_tasks_.push_back({health, {part}, Clock::now() + kScrubRest});
+    new_tasks_.push_back(
+        {.health = health, .cursor = {part}, .due = Clock::now() + kScrubRest, .is_in_rhythm = false});
   due_ = std::min(due_.load(), new_tasks_.back().due);
   return health;
 }
@@ -73,6 +80,10 @@ void Scrubber::advance(Task& task, const std::stop_token& stop) const {
   if (const auto health = task.health.lock(); health && health->damage() == nullptr) store = health->store();
   if (!store) return task.health.reset();
 
+  if (!std::exchange(task.is_in_rhythm, true) && task.cursor.part != Part::kManifestAndRecord) {
+    task.began = task.due += delay_of_first_scrub(store->disk_bytes(), random_id());
+    if (task.due > Clock::now()) return;
+  }
   ScrubPace pace(task.health, stop);
   Result<> checked = store->check(task.cursor, pace);
   if (!checked) checked = store->check(task.cursor, pace);  // one bad read is not worth a resync

@@ -16,6 +16,9 @@ inline constexpr Duration kScrubRest = 5s;  // at least, before each pass over a
 // After a pass that took so long. A small copy is read for a tenth of the time, and a large one all the time.
 Duration rest_after_scrub(Duration pass);
 
+// A copy begins anywhere in its rest, or those of a rack that was made at once would all be read at once.
+Duration delay_of_first_scrub(uint64_t bytes, uint64_t random);
+
 // What is known against one store's files. The store is scrubbed for as long as this lives.
 class StoreHealth {
  public:
@@ -46,6 +49,7 @@ class Scrubber {
     witness::ScrubCursor cursor;
     Time due;
     Time began = due;  // the pass
+    bool is_in_rhythm = true;
   };
   void advance(Task& task, const std::stop_token& stop) const;
 

@@ -28,7 +28,6 @@
 namespace ccr::copy {
 
 inline constexpr uint64_t kLeastFreeDisk = 16 * kMiB;  // for a witness to start, or to start again
-inline constexpr uint64_t kLeastFreeInodes = 64;       // likewise
 
 // What a copy asks of the host that keeps it.
 class Keeper {
@@ -75,14 +74,15 @@ struct Services {
   EventRation events{};
   std::vector<witness::Note> old_notes;  // of legacy records; read once, before the host listens
   witness::LastRecords last_records{data};
-  witness::Stopgaps stopgaps{data / "stopgaps"};
+  const std::shared_ptr<witness::DiskBudget> disk = std::make_shared<witness::DiskBudget>(data);
+  witness::Stopgaps stopgaps{data / "stopgaps", *disk};
   std::atomic<Time> cannot_log_from = Time::max();  // by the last test of those
   Scrubber scrubber{};
   net::Pollers pollers{net::Pollers::Watcher::kOwner};
   Workers workers{};
 
-  bool disk_has(uint64_t bytes, uint64_t files = kLeastFreeInodes) const {
-    return room_for_files(data, files).value_or(bytes) >= bytes;
+  bool disk_has(uint64_t bytes, uint64_t files = witness::kLeastFreeInodes) const {
+    return disk->free_bytes(files).value_or(bytes) >= bytes;
   }
 };
 

@@ -10,8 +10,7 @@ namespace {
 
 constexpr size_t kFileSize = 32 * kMiB;
 
-// Of the whole process, since its copies share one disk and one budget.
-std::atomic<uint64_t> disk_bytes = 0;
+// Of the whole process, since its copies share one budget.
 std::atomic<uint64_t> memory_bytes = 0;
 
 // Adds to a total for as long as it lives.
@@ -39,11 +38,13 @@ class Loan final : public protocol::Kept::Place {
 }  // namespace
 
 struct Spill::File {
-  explicit File(Fd opened) : fd(std::move(opened)) {}
+  File(Fd opened, std::shared_ptr<witness::DiskBudget> budget)
+      : fd(std::move(opened)), disk(std::move(budget)) {}
   ~File() { image::dispose(std::make_shared<Fd>(std::move(fd))); }  // gigabytes may go at once
 
   Fd fd;
-  Share share{disk_bytes, kFileSize};
+  std::shared_ptr<witness::DiskBudget> disk;
+  witness::DiskBudget::Loan loan{*disk};
 };
 
 // After a failed write-back Linux counts a page as clean, and once it has dropped it reads something else.
@@ -88,16 +89,14 @@ bool Spill::claim(uint64_t bytes) {
   return true;
 }
 
-// Spills take at most half of the room, since other workloads' witnesses need that disk too.
 Result<protocol::Kept> Spill::write(ByteView bytes) {
   CCR_CHECK(bytes.size() <= kFileSize);
   std::shared_ptr<File> file = file_.lock();
   if (!file || used_ + bytes.size() > kFileSize) {
-    std::error_code error;
-    if (std::filesystem::space(directory_, error).available < disk_bytes + 2 * kFileSize)
-      return fail("too little of it is free");
     CCR_TRY(image::prepare_disposal());
-    file_ = file = std::make_shared<File>(CCR_TRY(open_file(directory_, O_TMPFILE | O_RDWR)));
+    file = std::make_shared<File>(CCR_TRY(open_file(disk_->folder(), O_TMPFILE | O_RDWR)), disk_);
+    if (!file->loan.grow(kFileSize)) return fail("too little of it is free");
+    file_ = file;
     used_ = 0;
   }
   CCR_TRY(write_at(file->fd.get(), bytes, used_));

@@ -5,16 +5,16 @@
 #include <atomic>
 #include <functional>
 
-#include "base/file.h"
 #include "protocol/replication/kept.h"
+#include "witness/disk_budget.h"
 
 namespace ccr::copy {
 
 class Spill {
  public:
   // `memory_limit` is for all of this process's spills together.
-  Spill(Path directory, std::function<uint64_t()> memory_limit)
-      : directory_(std::move(directory)), memory_limit_(std::move(memory_limit)) {}
+  Spill(std::shared_ptr<witness::DiskBudget> disk, std::function<uint64_t()> memory_limit)
+      : disk_(std::move(disk)), memory_limit_(std::move(memory_limit)) {}
   Spill(const Spill&) = delete;
   ~Spill() { claim(0); }
 
@@ -29,7 +29,7 @@ class Spill {
 
   Result<protocol::Kept> write(ByteView bytes);
 
-  Path directory_;
+  std::shared_ptr<witness::DiskBudget> disk_;
   std::function<uint64_t()> memory_limit_;
   std::weak_ptr<File> file_;
   size_t used_ = 0;

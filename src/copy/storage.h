@@ -27,8 +27,9 @@ class Storage {
   virtual bool ready_to_run() const { return false; }
   virtual bool is_far_behind() const { return false; }  // in applying, which a takeover must finish first
 
-  virtual Result<protocol::Ticket> stored() = 0;  // what is durable; an error is final
-  virtual bool backlogged() const = 0;            // entries come faster than it can absorb them
+  virtual Result<protocol::Ticket> stored() = 0;     // what is durable; an error is final
+  virtual bool backlogged() const = 0;               // entries come faster than it can absorb them
+  virtual bool lacks_room() const { return false; }  // and it must get none at all for now
   virtual Time work(Time now) = 0;  // after each batch of the calls above, and by the time returned
   virtual uint64_t disk_bytes() const { return 0; }
 

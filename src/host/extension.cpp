@@ -17,7 +17,6 @@ using protocol::Stretch;
 
 constexpr Duration kLinkLimit = 30s;  // a slow disk may have to read a whole file first
 constexpr Duration kSyncLimit = 10s;
-constexpr uint64_t kRoomPerLogByte = 3;  // for a merge's scratch files, and for the blocks that it writes
 
 template <typename Function>
 auto with_replica(const CopyRef& witness, Function function) {
@@ -56,7 +55,7 @@ Result<> fetch_stretch(Services& services, const Stretch& stretch, Position& las
   return {};
 }
 
-// Stores entries in a witness, and merges them whenever room gets short. So their number does not matter.
+// Stores entries in a witness, which merges them whenever room gets short. So their number does not matter.
 class Extender {
  public:
   Extender(Services& services, const CopyRef& witness, const Mark& goal, protocol::Index released)
@@ -70,13 +69,10 @@ class Extender {
       if (Clock::now() >= limit) return fail("its disk has stalled");
       CCR_TRY(pause(200us));
     }
-    for (const Entry& entry : entries) unmerged_bytes_ += protocol::kEntryHeaderSize + entry.size();
-    if (!services_.disk_has(kRoomPerLogByte * unmerged_bytes_ + 2 * kLeastFreeDisk)) {
-      unmerged_bytes_ = 0;
-      witness_.post([](Copy& copy) { copy.store()->merge_now(); });
-    }
     const auto is_behind = [](Copy& copy) {
-      return copy.storage().stored().map([&](protocol::Ticket) { return copy.storage().backlogged(); });
+      return copy.storage().stored().map([&](protocol::Ticket) {
+        return copy.storage().backlogged() || copy.store()->wait() == witness::Wait::kForMerge;
+      });
     };
     while (CCR_TRY(witness_.call(is_behind))) CCR_TRY(pause(2ms));
     return {};
@@ -92,7 +88,6 @@ class Extender {
   const CopyRef& witness_;
   Mark goal_;
   protocol::Index released_;
-  uint64_t unmerged_bytes_ = 0;
 };
 
 // Returns the copy's new last entry, or no mark if it stays as it is.

@@ -49,6 +49,13 @@ std::optional<directory::Spare> as_spare(const Census::Row& row) {
   return {{.workload = spec.id, .disk_bytes = row.answer->disk_bytes}};
 }
 
+// It stays until its successor works (R11), so --disk must not keep that out. The file system still may.
+bool awaits_successor(const Census::Row& row) {
+  const std::optional<control::CopyReport>& report = row.answer->report;
+  return report && report->complete && !report->record.names(report->member.id) &&
+         !names_successors(report->record);
+}
+
 Result<> check_undisputed(protocol::Primary& primary) {
   return primary.dispute().is_open() ? fail("`ccr verify` found that its copies differ: choose first")
                                      : Result<>();
@@ -147,6 +154,7 @@ directory::HostInfo Requests::describe_host(const std::vector<Census::Row>& rows
   if (const std::optional<Error> trouble = services_.notary->trouble())
     host.notary_problem = trouble->message;
   host.spares = services_.old_images.spares();
+  uint64_t allowed = services_.options.disk_bytes;
   for (const Census::Row& row : rows) {
     const Role role = row.answer->role;
     ++(role == Role::kPrimary ? host.primaries : role == Role::kStandby ? host.standbys : host.witnesses);
@@ -154,13 +162,13 @@ directory::HostInfo Requests::describe_host(const std::vector<Census::Row>& rows
     if (role == Role::kStandby && !host.overcommit && is_borrower(row.copy.spec(), host.rack))
       host.memory_lent += row.copy.spec().heap_bytes;
     host.disk_used += row.answer->disk_bytes;
+    if (awaits_successor(row)) allowed += row.answer->disk_bytes;
     if (const std::optional<directory::Spare> spare = as_spare(row)) host.spares.push_back(*spare);
   }
   if (services_.is_leaving) host.spares.clear();
-  const Result<uint64_t> room = room_for_files(services_.options.data, copy::kLeastFreeInodes);
+  const Result<uint64_t> room = services_.disk->free_bytes();
   const uint64_t reachable = room ? host.disk_used + *room : 0;
-  host.disk_capacity =
-      std::min(reachable, services_.options.disk_bytes != 0 ? services_.options.disk_bytes : UINT64_MAX);
+  host.disk_capacity = std::min(reachable, services_.options.disk_bytes != 0 ? allowed : UINT64_MAX);
 
   const std::lock_guard lock(mutex_);
   link_rate_.sample(services_.link.received_bytes(), Clock::now());

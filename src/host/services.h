@@ -60,7 +60,8 @@ struct Services final : copy::Keeper, copy::Services {
     return {.log_limit = is_given ? options.log_limit_bytes : kGiB,
             .quick_write = witness::kHandOverTime,
             .merges_only_if_it_pays = !is_given,
-            .least_log_to_renew = 32 * kMiB};
+            .least_log_to_renew = 32 * kMiB,
+            .disk = disk};
   }
 
   protocol::Member housed_here(const protocol::Member& member) const override {

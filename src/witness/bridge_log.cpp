@@ -8,7 +8,7 @@ namespace {
 using protocol::Entry;
 using protocol::Index;
 
-constexpr Options kNeverMerge{.log_limit = uint64_t{1} << 60};
+const Options kNeverMerge{.may_merge = false};
 constexpr uint64_t kReadTarget = kMiB;
 
 Result<> fill_with_nothing(Store& store, const protocol::Spec& spec, const protocol::Position& base) {

@@ -30,10 +30,13 @@ void Catalog::note_batch(const Batch& batch, SegmentNumber segment, uint64_t byt
 
 void Catalog::install(Manifest manifest) {
   outlines_.forget_before(manifest.log_start.segment);
+  stored_bytes_ = manifest.stored_bytes();
   ManifestPtr replaced = std::make_shared<const Manifest>(std::move(manifest));  // freed outside the lock
   const std::scoped_lock lock(mutex_);
   std::swap(manifest_, replaced);
-  installed_.push_back(manifest_);
+  std::erase_if(installed_, [](const Installed& one) { return one.manifest.expired(); });
+  if (!installed_.empty()) installed_.back().last_segment = tail_.segment;
+  installed_.push_back({manifest_, manifest_->log_start.segment});
 }
 
 ManifestPtr Catalog::manifest() const {
@@ -54,21 +57,53 @@ Durable Catalog::durable() const {
 std::vector<ManifestPtr> Catalog::manifests_in_use() {
   const std::scoped_lock lock(mutex_);
   std::vector<ManifestPtr> in_use;
-  for (const auto& installed : installed_) {
-    if (ManifestPtr manifest = installed.lock()) in_use.push_back(std::move(manifest));
+  for (const Installed& installed : installed_) {
+    if (ManifestPtr manifest = installed.manifest.lock()) in_use.push_back(std::move(manifest));
   }
-  installed_.assign(in_use.begin(), in_use.end());
   return in_use;
 }
 
+bool Catalog::is_pinned() const {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::count_if(installed_, [](const Installed& one) { return !one.manifest.expired(); }) > 1;
+}
+
+std::stop_token Catalog::readers_token() const {
+  const std::scoped_lock lock(mutex_);
+  return installed_.empty() ? std::stop_token() : installed_.back().readers.get_token();
+}
+
+void Catalog::recall_readers() {
+  std::unique_lock lock(mutex_);
+  std::vector<Installed> all = installed_;
+  lock.unlock();
+  for (size_t older = 0; older + 1 < all.size(); ++older) all[older].readers.request_stop();
+}
+
+bool Catalog::is_needed(SegmentNumber segment) const {
+  return !manifest_ || std::ranges::any_of(installed_, [&](const Installed& one) {
+    return one.first_segment <= segment && segment <= one.last_segment && !one.manifest.expired();
+  });
+}
+
+bool Catalog::has_merged_segments() const {
+  const std::scoped_lock lock(mutex_);
+  for (const SegmentSummary& segment : segments_) {
+    if (!manifest_ || segment.number >= manifest_->log_start.segment) break;
+    if (!is_needed(segment.number)) return true;
+  }
+  return false;
+}
+
 std::vector<SegmentNumber> Catalog::take_merged_segments() {
-  const SegmentNumber first_needed = manifests_in_use().front()->log_start.segment;
   const std::scoped_lock lock(mutex_);
   std::vector<SegmentNumber> merged;
-  for (; segments_.front().number < first_needed; segments_.pop_front()) {
-    merged.push_back(segments_.front().number);
-    log_bytes_ -= segments_.front().bytes;
-  }
+  std::erase_if(segments_, [&](const SegmentSummary& segment) {
+    if (is_needed(segment.number)) return false;
+    merged.push_back(segment.number);
+    log_bytes_ -= segment.bytes;
+    return true;
+  });
   return merged;
 }
 
@@ -89,6 +124,11 @@ void Catalog::keep_log(uint64_t reader, Index after, uint64_t most_bytes) {
   most_kept_bytes_ = most_bytes;
 }
 
+void Catalog::forget_readers_but(const std::set<uint64_t>& readers) {
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(readers_, [&](const auto& reader) { return !readers.contains(reader.first); });
+}
+
 bool Catalog::is_mergeable_but_for_readers(Index index) const {
   const std::scoped_lock lock(mutex_);
   return index <= state_.released.index && (holds_.empty() || index <= *holds_.begin());
@@ -100,9 +140,23 @@ Catalog::Surplus Catalog::surplus() const {
   return {bytes_before(state_.released.index), can_merge ? bytes_before(merge_target()) : 0};
 }
 
-MergeScope Catalog::merge_scope() const {
+MergeScope Catalog::merge_scope(uint64_t most_bytes) const {
   const std::scoped_lock lock(mutex_);
-  MergeScope scope{plan_through(std::max(merge_target(), manifest_->checkpoint.position.index)), opened_at_};
+  const Index checkpoint = manifest_->checkpoint.position.index;
+  Index target = merge_target();
+  uint64_t bytes = 0;
+  std::optional<Index> past_those;  // in a later segment, so that a merge up to it frees them
+  for (const SegmentSummary& segment : segments_) {
+    if (segment.number < manifest_->log_start.segment) continue;
+    bytes += segment.bytes;
+    if (bytes > most_bytes && past_those) {
+      target = std::min(target, *past_those);
+      break;
+    }
+    if (segment.last_index >= checkpoint)
+      past_those = std::max(past_those.value_or(0), segment.last_index + 1);
+  }
+  MergeScope scope{plan_through(std::max(target, checkpoint)), opened_at_};
   scope.most.outlines = &outlines_;
   for (const SegmentSummary& segment : segments_) {
     if (segment.number < manifest_->log_start.segment) continue;

@@ -13,9 +13,9 @@ namespace {
 using codec::Change;
 
 constexpr size_t kArenaSize = 12 * kMiB;
+constexpr size_t kMostBorrowed = 512 * kMiB;
 constexpr size_t kMaxPieceSize = 128 * kKiB;
 constexpr size_t kWriteSize = 512 * kKiB;
-constexpr uint64_t kRoomForLogs = 64 * kMiB;  // scratch files leave this free: a log that cannot grow fails
 constexpr size_t kPrefetchDistance = 16;
 
 struct [[gnu::packed]] ChangeHeader {
@@ -35,8 +35,8 @@ ChangeHeader header_at(const uint8_t* record) {
 
 }  // namespace
 
-ChangeSorter::ChangeSorter(Path directory, PageNumber page_count, const PageSets* left_out, Pace& pace)
-    : directory_(std::move(directory)),
+ChangeSorter::ChangeSorter(const Folder& folder, PageNumber page_count, const PageSets* left_out, Pace& pace)
+    : folder_(folder),
       page_count_(page_count),
       left_out_(left_out),
       pace_(pace),
@@ -70,20 +70,25 @@ Result<> ChangeSorter::add_change(protocol::Index index, const Change& change) {
 }
 
 Result<> ChangeSorter::spill_arena() {
-  if (!file_) file_ = CCR_TRY(DirectFile::open(directory_, O_RDWR | O_TMPFILE));
+  if (!std::exchange(has_spilled_, true) && folder_.borrow_memory) {
+    in_memory_ = CCR_TRY(Mapping::map(-1, kMostBorrowed));
+    memory_loan_ = folder_.borrow_memory();
+  }
   return empty_arena();
 }
 
 void ChangeSorter::give_up() {
   given_up_ = true;
   file_.reset();
+  loan_.end();
   arena_ = Mapping();
   in_memory_ = Mapping();
+  memory_loan_ = nullptr;
 }
 
 Result<> ChangeSorter::finish() {
   if (given_up_) return {};
-  if (!file_ && arena_used_ > 0) in_memory_ = CCR_TRY(Mapping::map(-1, arena_used_));
+  if (!has_spilled_ && arena_used_ > 0) in_memory_ = CCR_TRY(Mapping::map(-1, arena_used_));
   if (!empty_arena() || !write_staged(staged_.size())) give_up();
   arena_ = Mapping();
   return {};
@@ -125,23 +130,35 @@ Result<> ChangeSorter::empty_arena() {
 }
 
 Result<> ChangeSorter::add_piece(Stripe& stripe, ByteView changes) {
-  if (!file_) {
-    std::copy_n(changes.data(), changes.size(), in_memory_.data() + file_size_);
-    stripe.pieces.push_back({.offset = file_size_, .size = static_cast<uint32_t>(changes.size())});
-    file_size_ += changes.size();
-    return {};
-  }
+  const auto keep = [&](ByteView piece, Place place) {
+    std::ranges::copy(piece, in_memory_.data() + memory_used_);
+    stripe.pieces.push_back({memory_used_, 0, static_cast<uint32_t>(piece.size()), place});
+    memory_used_ += piece.size();
+    return Result<>();
+  };
+  if (!has_spilled_) return keep(changes, Place::kPlain);
   const size_t start = staged_.size();
   codec::compress(changes, staged_);
   const ByteView piece = ByteView(staged_).subspan(start);
-  stripe.pieces.push_back({file_size_ + start, checksum(piece), static_cast<uint32_t>(piece.size())});
+  if (!file_ && borrow(piece.size())) return keep(piece, Place::kMemory).map([&] { staged_.clear(); });
+  if (!file_) file_ = CCR_TRY(DirectFile::open(folder_.path, O_RDWR | O_TMPFILE));
+  stripe.pieces.push_back(
+      {file_size_ + start, checksum(piece), static_cast<uint32_t>(piece.size()), Place::kFile});
   stripe.bytes += piece.size();
   return staged_.size() < kWriteSize ? Result<>() : write_staged(kWriteSize);
 }
 
+bool ChangeSorter::borrow(size_t size) {
+  if (memory_used_ + size <= borrowed_) return true;
+  const uint64_t wanted = memory_used_ + size + memory_used_ / 8;
+  if (!memory_loan_ || wanted > kMostBorrowed || !memory_loan_(wanted)) return false;
+  borrowed_ = wanted;
+  return true;
+}
+
 Result<> ChangeSorter::write_staged(size_t size) {
   if (!file_) return {};
-  if (CCR_TRY(file_->free_bytes()) < size + kRoomForLogs) return fail("the disk has no room to spare");
+  if (!loan_.grow(size)) return fail("the disk has no room to spare");
   CCR_TRY(file_->write(write_buffer_.padded(ByteView(staged_).first(size)), file_size_, pace_));
   file_size_ += size;
   staged_.erase(staged_.begin(), staged_.begin() + static_cast<ptrdiff_t>(size));
@@ -153,7 +170,8 @@ Result<> ChangeSorter::Cursor::read_ahead(std::span<const StripeNumber> stripes)
   if (!sorter_->file_) return {};
   std::vector<Piece> pieces;
   for (const StripeNumber stripe : stripes)
-    std::ranges::copy(sorter_->stripes_[stripe].pieces, std::back_inserter(pieces));
+    std::ranges::copy_if(sorter_->stripes_[stripe].pieces, std::back_inserter(pieces),
+                         [](const Piece& piece) { return piece.place == Place::kFile; });
   std::ranges::sort(pieces, {}, &Piece::offset);
   std::vector<std::pair<uint64_t, uint64_t>> ranges;
   for (const Piece& piece : pieces) {
@@ -193,13 +211,15 @@ Result<> ChangeSorter::Cursor::advance() {
 
 Result<> ChangeSorter::Cursor::load_next_piece() {
   const Piece& piece = sorter_->stripes_[stripe_].pieces[next_piece_++];
-  if (!sorter_->file_) {
-    piece_ = Reader({sorter_->in_memory_.data() + piece.offset, piece.size});
+  if (piece.place != Place::kFile) {
+    const ByteView kept(sorter_->in_memory_.data() + piece.offset, piece.size);
+    piece_ = Reader(
+        piece.place == Place::kPlain ? kept : CCR_TRY(codec::decompress(kept, kMaxPieceSize, expanded_)));
     return {};
   }
   const ByteView bytes = CCR_TRY(read(piece.offset, piece.size));
   if (checksum(bytes) != piece.checksum)
-    return fail("a scratch file in {} is damaged", sorter_->directory_.string());
+    return fail("a scratch file in {} is damaged", sorter_->folder_.path.string());
   piece_ = Reader(CCR_TRY(codec::decompress(bytes, kMaxPieceSize, expanded_)));
   return {};
 }

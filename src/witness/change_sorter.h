@@ -1,7 +1,7 @@
 // Turns the log's order into the image's, in bounded memory. Changes gather in an arena. When that is full
-// they are sorted into stripes of a few blocks, and go compressed to a file without a name. If the disk has
-// no room to spare for that, it gives up, and only notes which stripes change. One thread adds at a time;
-// after finish, any number may read.
+// they are sorted into stripes of a few blocks, and go compressed to memory that the host can spare, and
+// after that to a file without a name. If the disk has no room to spare either, it gives up, and only notes
+// which stripes change. One thread adds at a time; after finish, any number may read.
 #pragma once
 
 #include <map>
@@ -12,12 +12,14 @@
 #include "codec/delta.h"
 #include "protocol/replication/entry.h"
 #include "witness/direct_file.h"
+#include "witness/folder.h"
 
 namespace ccr::witness {
 
 using StripeNumber = uint32_t;
 inline constexpr BlockNumber kBlocksPerStripe = 8;
 inline constexpr size_t kPagesPerStripe = kBlocksPerStripe * kPagesPerBlock;
+inline constexpr uint64_t kStripeBytes = kBlocksPerStripe * kBlockSize;
 
 using PageSets = std::vector<codec::PageSet>;  // one for each block
 
@@ -39,7 +41,7 @@ Result<> split_at_blocks(codec::Change change, const Take& take) {
 
 class ChangeSorter {
  public:
-  ChangeSorter(Path directory, PageNumber page_count, const PageSets* left_out, Pace& pace);
+  ChangeSorter(const Folder& folder, PageNumber page_count, const PageSets* left_out, Pace& pace);
 
   Result<> add(const protocol::Entry& entry);
   Result<> add_change(protocol::Index index, const codec::Change& change);  // one that keeps to its block
@@ -78,14 +80,20 @@ class ChangeSorter {
   };
 
  private:
+  enum class Place : uint8_t {
+    kPlain,  // in memory and not compressed, if all fitted in the arena
+    kMemory,
+    kFile,
+  };
   struct Piece {
     uint64_t offset;
-    uint64_t checksum;
+    uint64_t checksum;  // of one in the file
     uint32_t size;
+    Place place;
   };
   struct Stripe {
     std::vector<Piece> pieces;
-    uint64_t bytes = 0;  // of those
+    uint64_t bytes = 0;  // of those in the file
     uint32_t in_arena = 0;
     bool changed = false;
   };
@@ -94,9 +102,11 @@ class ChangeSorter {
   Result<> spill_arena();
   Result<> empty_arena();
   Result<> add_piece(Stripe& stripe, ByteView changes);
+  bool borrow(size_t size);
   Result<> write_staged(size_t size);
 
-  const Path directory_;
+  const Folder folder_;
+  DiskBudget::Loan loan_{*folder_.disk};
   const PageNumber page_count_;
   const PageSets* const left_out_;
   Pace& pace_;
@@ -106,8 +116,12 @@ class ChangeSorter {
   size_t arena_used_ = 0;
   bool given_up_ = false;
 
-  std::optional<DirectFile> file_;  // none, if all fitted in the arena
-  Mapping in_memory_;  // then in its place; not from malloc, which would keep as much for each thread
+  bool has_spilled_ = false;
+  MemoryLoan memory_loan_;
+  uint64_t borrowed_ = 0;
+  Mapping in_memory_;  // not from malloc, which would keep as much for each thread
+  uint64_t memory_used_ = 0;
+  std::optional<DirectFile> file_;
   uint64_t file_size_ = 0;
   Bytes staged_;  // what follows the file's end
   AlignedBuffer write_buffer_;

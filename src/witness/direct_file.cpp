@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
-#include <sys/statvfs.h>
 
 #include <algorithm>
 #include <bit>
@@ -108,10 +107,16 @@ Result<> DirectFile::truncate(uint64_t size) const {
   return {};
 }
 
-Result<uint64_t> DirectFile::free_bytes() const {
-  struct statvfs disk{};
-  if (::fstatvfs(fd_.get(), &disk) != 0) return fail_errno("{}: stat", path_.string());
-  return disk.f_bavail * disk.f_frsize;
+Result<> DirectFile::deallocate(uint64_t offset, uint64_t size) const {
+  constexpr int kPunch = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
+  if (::fallocate(fd_.get(), kPunch, static_cast<off_t>(offset), static_cast<off_t>(size)) == 0) return {};
+  return errno == EOPNOTSUPP || errno == ENOSPC ? Result<>() : fail_errno("{}: deallocate", path_.string());
+}
+
+Result<uint64_t> DirectFile::allocated_bytes() const {
+  struct stat status{};
+  if (::fstat(fd_.get(), &status) != 0) return fail_errno("{}: stat", path_.string());
+  return status.st_blocks * S_BLKSIZE;
 }
 
 Result<uint64_t> DirectFile::size() const {

@@ -71,9 +71,10 @@ class DirectFile {
   Result<> sync() const;
   Result<> allocate(uint64_t size) const;
   void try_to_allocate(uint64_t offset, uint64_t size) const;  // unlike that, while others write
+  Result<> deallocate(uint64_t offset, uint64_t size) const;   // if the file system can
   Result<> truncate(uint64_t size) const;
   Result<uint64_t> size() const;
-  Result<uint64_t> free_bytes() const;  // of its disk
+  Result<uint64_t> allocated_bytes() const;
   const Path& path() const { return path_; }
 
  private:

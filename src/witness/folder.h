@@ -5,14 +5,20 @@
 
 #include "base/file.h"
 #include "protocol/record/record.h"
+#include "witness/disk_budget.h"
 
 namespace ccr::witness {
 
 using SegmentNumber = uint64_t;
 
+// Each call asks for so many bytes in all. They go back when the last copy of it does.
+using MemoryLoan = std::function<bool(uint64_t bytes)>;
+
 struct Folder {
   Path path;
   protocol::CopyId copy = 0;  // seeds every checksum but the manifest's
+  std::shared_ptr<DiskBudget> disk = std::make_shared<DiskBudget>(path);
+  std::function<MemoryLoan()> borrow_memory{};  // as in Options
 
   Path manifest() const { return path / "manifest"; }
   Path record() const { return path / "record"; }

@@ -18,7 +18,7 @@ constexpr uint64_t kMostGrowth = 16 * kMiB;
 
 Result<std::shared_ptr<ImageFile>> ImageFile::create(const Folder& folder) {
   DirectFile file = CCR_TRY(DirectFile::open(folder.image(), O_RDWR | O_CREAT | O_EXCL));
-  return std::make_shared<ImageFile>(std::move(file), folder.copy, 0);
+  return std::make_shared<ImageFile>(std::move(file), folder, 0);
 }
 
 Result<std::shared_ptr<ImageFile>> ImageFile::open(const Folder& folder, const Manifest& manifest) {
@@ -28,7 +28,7 @@ Result<std::shared_ptr<ImageFile>> ImageFile::open(const Folder& folder, const M
     if (extent.offset + extent.size > size)
       return fail("cannot use {}: it is cut short", folder.image().string());
   }
-  return std::make_shared<ImageFile>(std::move(file), folder.copy, size);
+  return std::make_shared<ImageFile>(std::move(file), folder, size);
 }
 
 void ImageFile::free_all_but(const std::vector<ManifestPtr>& manifests) {
@@ -45,10 +45,19 @@ void ImageFile::free_all_but(const std::vector<ManifestPtr>& manifests) {
   }
 }
 
-Result<> ImageFile::shrink() {
+Result<uint64_t> ImageFile::measure_gaps() {
+  const uint64_t allocated = CCR_TRY(file_.allocated_bytes());
+  hole_bytes_ = size_ - std::min(size_.load(), allocated);
+  uint64_t used = end_;
+  for (const auto& [size, offset] : gaps_) used -= size;
+  return allocated - std::min(allocated, used);
+}
+
+Result<> ImageFile::give_gaps_back() {
   CCR_TRY(file_.truncate(end_));
   size_ = grown_to_ = end_;
-  return {};
+  for (const auto& [size, offset] : gaps_) CCR_TRY(file_.deallocate(offset, size));
+  return measure_gaps().map([](uint64_t) {});
 }
 
 Result<> ImageFile::sync() {
@@ -102,7 +111,7 @@ void ImageFile::grow_ahead() {
   const uint64_t step = std::min(end_ / 8, kMostGrowth) / kLeastGrowth * kLeastGrowth;
   if (end_ < size_ || end_ <= grown_to_ || step == 0) return;
   grown_to_ = end_ + step;
-  if (file_.free_bytes().value_or(0) > 2 * step) file_.try_to_allocate(end_, step);
+  if (!disk_->room().wants_slack()) file_.try_to_allocate(end_, step);
 }
 
 }  // namespace ccr::witness

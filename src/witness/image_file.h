@@ -16,19 +16,21 @@ class ImageFile {
  public:
   static Result<std::shared_ptr<ImageFile>> create(const Folder& folder);
   static Result<std::shared_ptr<ImageFile>> open(const Folder& folder, const Manifest& manifest);
-  ImageFile(DirectFile file, protocol::CopyId copy, uint64_t size)
-      : file_(std::move(file)), copy_(copy), size_(size) {}
+  ImageFile(DirectFile file, const Folder& folder, uint64_t size)
+      : file_(std::move(file)), copy_(folder.copy), disk_(folder.disk), size_(size) {}
 
   // Later writes may use any space that none of these names. No write may be running.
   void free_all_but(const std::vector<ManifestPtr>& manifests);
-  Result<> shrink();  // right after that: gives the free space at its end back to the disk
+  // Right after that.
+  Result<uint64_t> measure_gaps();  // how much of that space takes room on the disk
+  Result<> give_gaps_back();
 
   Result<Extent> write(BlockNumber block, protocol::Index version, ByteView encoded, Pace& pace);
   // The encoded block, which lies in `buffer`.
   Result<ByteView> read(BlockNumber block, const Extent& extent, AlignedBuffer& buffer, Pace& pace) const;
   Result<> sync();  // after the last write
   uint64_t size() const { return size_; }
-  Result<uint64_t> free_bytes() const { return file_.free_bytes(); }  // of its disk
+  uint64_t disk_bytes() const { return size_ - std::min(size_.load(), hole_bytes_.load()); }
 
  private:
   uint64_t allocate(uint64_t size);
@@ -36,7 +38,9 @@ class ImageFile {
 
   const DirectFile file_;
   const protocol::CopyId copy_;
+  const std::shared_ptr<DiskBudget> disk_;
   std::atomic<uint64_t> size_;
+  std::atomic<uint64_t> hole_bytes_ = 0;  // when the gaps were last measured
 
   std::mutex mutex_;
   std::multimap<uint64_t, uint64_t> gaps_;  // size to offset

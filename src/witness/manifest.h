@@ -19,6 +19,8 @@ struct Extent {
   uint64_t offset = 0;
   uint64_t size = 0;
   protocol::Index version = 0;  // the checkpoint that it was written for, or 0 for the first fill
+
+  bool operator==(const Extent&) const = default;
 };
 
 struct Manifest {
@@ -27,7 +29,7 @@ struct Manifest {
   protocol::Checkpoint checkpoint;
   LogStart log_start;
   std::map<BlockNumber, Extent> blocks;  // the others are zeros
-  image::BlocksAsOf filled_as_of;        // a fill copies blocks as of entries past the checkpoint
+  image::BlocksAsOf filled_as_of;        // a fill, or a merge in steps, leaves blocks past the checkpoint
   protocol::Index exact_from = 0;  // before it, a fill or a merge may have left pages that the log replaces
 
   PageNumber page_count() const { return round_up(spec.image_bytes) / kPageSize; }

@@ -33,7 +33,7 @@ std::deque<ChangeSorter> make_sorters(const Folder& folder, const ReplayPlan& pl
                                       size_t thread_count) {
   std::deque<ChangeSorter> sorters;
   while (sorters.size() <= std::max(kLeastSorters, thread_count / 2))
-    sorters.emplace_back(folder.path, plan.manifest->page_count(), plan.left_out.get(), pace);
+    sorters.emplace_back(folder, plan.manifest->page_count(), plan.left_out.get(), pace);
   return sorters;
 }
 
@@ -238,17 +238,20 @@ std::optional<std::vector<PlacedEntry>> Replay::recall(SegmentNumber segment) co
   return entries;
 }
 
-Result<> Replay::read_blocks(Blocks which, const Visit& visit) const {
-  const std::vector<StripeNumber> stripes = stripes_with(which);
-  return is_sorted_ ? build_in_parallel(stripes, which, visit) : build_from_log(stripes, which, visit);
+Result<> Replay::read_blocks(Blocks which, const Visit& visit, Stripes part) const {
+  const std::vector<StripeNumber> all = stripes_with(which);
+  const auto first = std::ranges::lower_bound(all, part.first);
+  const std::span stripes(first, std::ranges::lower_bound(all, part.end));
+  const auto report = [&, before = static_cast<size_t>(first - all.begin())](size_t built) {
+    const double share = static_cast<double>(before + built) / static_cast<double>(all.size());
+    pace_.report(std::lerp(plan_.first_pass_share, 1, share));
+  };
+  return is_sorted_ ? build_in_parallel(stripes, which, visit, report)
+                    : build_from_log(stripes, which, visit, report);
 }
 
-void Replay::report_built(size_t done, size_t total) const {
-  pace_.report(std::lerp(plan_.first_pass_share, 1, static_cast<double>(done) / static_cast<double>(total)));
-}
-
-Result<> Replay::build_from_log(const std::vector<StripeNumber>& stripes, Blocks which,
-                                const Visit& visit) const {
+Result<> Replay::build_from_log(std::span<const StripeNumber> stripes, Blocks which, const Visit& visit,
+                                const Report& report) const {
   const auto stripe_memory = [] { return Mapping::map(-1, kBlocksPerStripe * kBlockSize); };
   std::map<StripeNumber, StripeBuilder> group;
   codec::Decoder decoder;
@@ -275,7 +278,7 @@ Result<> Replay::build_from_log(const std::vector<StripeNumber>& stripes, Blocks
     }
     if (!group.empty()) CCR_TRY(read_entries(folder_, plan_.range(), pace_, apply_entry));
     for (auto& [stripe, builder] : group) CCR_TRY(builder.finish(which, visit));
-    report_built(next, stripes.size());
+    report(next);
   }
   return {};
 }
@@ -299,8 +302,8 @@ std::vector<std::span<const StripeNumber>> Replay::bands_of(std::span<const Stri
   return bands;
 }
 
-Result<> Replay::build_in_parallel(const std::vector<StripeNumber>& stripes, Blocks which,
-                                   const Visit& visit) const {
+Result<> Replay::build_in_parallel(std::span<const StripeNumber> stripes, Blocks which, const Visit& visit,
+                                   const Report& report) const {
   const std::vector<std::span<const StripeNumber>> bands = bands_of(stripes);
   std::atomic<size_t> taken = 0;
   std::atomic<size_t> done = 0;
@@ -310,7 +313,7 @@ Result<> Replay::build_in_parallel(const std::vector<StripeNumber>& stripes, Blo
       if (bands[next].size() > 1) CCR_TRY(builder.read_ahead(bands[next]));
       for (const StripeNumber stripe : bands[next]) {
         CCR_TRY(builder.build(stripe, which, visit));
-        report_built(++done, stripes.size());
+        report(++done);
       }
     }
     return {};

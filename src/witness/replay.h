@@ -10,7 +10,7 @@
 
 namespace ccr::witness {
 
-// While the manifest is held, neither its blocks nor the segments that follow it are used again.
+// While the manifest is held, neither its blocks nor the log up to its replacement are used again.
 struct ReplayPlan {
   ManifestPtr manifest;
   Cuts cuts;
@@ -47,19 +47,24 @@ class Replay {
   };
   // Calls `visit` from several threads at once. It gets null for a block that is all zeros.
   using Visit = std::function<Result<>(BlockNumber, const uint8_t*)>;
-  Result<> read_blocks(Blocks which, const Visit& visit) const;
+  struct Stripes {
+    StripeNumber first;
+    StripeNumber end;
+  };
+  Result<> read_blocks(Blocks which, const Visit& visit, Stripes part = {0, UINT32_MAX}) const;
+  bool has_changes(StripeNumber stripe) const;
 
  private:
   class StripeBuilder;
 
   std::optional<std::vector<PlacedEntry>> recall(SegmentNumber segment) const;
   std::vector<StripeNumber> stripes_with(Blocks which) const;
-  bool has_changes(StripeNumber stripe) const;
   std::vector<std::span<const StripeNumber>> bands_of(std::span<const StripeNumber> stripes) const;
-  Result<> build_in_parallel(const std::vector<StripeNumber>& stripes, Blocks which,
-                             const Visit& visit) const;
-  Result<> build_from_log(const std::vector<StripeNumber>& stripes, Blocks which, const Visit& visit) const;
-  void report_built(size_t done, size_t total) const;
+  using Report = std::function<void(size_t built)>;
+  Result<> build_in_parallel(std::span<const StripeNumber> stripes, Blocks which, const Visit& visit,
+                             const Report& report) const;
+  Result<> build_from_log(std::span<const StripeNumber> stripes, Blocks which, const Visit& visit,
+                          const Report& report) const;
 
   const Folder folder_;
   const std::shared_ptr<const ImageFile> image_;

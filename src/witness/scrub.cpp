@@ -37,7 +37,7 @@ Result<> check_record(const Folder& folder, Pace& pace) {
 }
 
 Result<> check_blocks(const Folder& folder, const Manifest& manifest, ScrubCursor& cursor, Pace& pace) {
-  const ImageFile image(CCR_TRY(DirectFile::open(folder.image(), O_RDONLY)), folder.copy, 0);
+  const ImageFile image(CCR_TRY(DirectFile::open(folder.image(), O_RDONLY)), folder, 0);
   AlignedBuffer buffer;
   auto block = manifest.blocks.lower_bound(cursor.next);
   for (uint64_t bytes = 0; block != manifest.blocks.end() && bytes < kImageSliceBytes; ++block) {
@@ -64,7 +64,8 @@ Result<> check_segment(const Folder& folder, SegmentNumber number, const LogTail
 }  // namespace
 
 Result<> scrub_slice(const Folder& folder, const Catalog& catalog, ScrubCursor& cursor, Pace& pace) {
-  const ManifestPtr manifest = catalog.manifest();  // while it is held, nothing that it needs is used again
+  const Durable durable = catalog.durable();  // while it is held, none of that is used again
+  const ManifestPtr& manifest = durable.manifest;
   if (!manifest) {
     cursor.finished = true;
   } else if (cursor.part == ScrubCursor::Part::kManifestAndRecord) {
@@ -77,7 +78,7 @@ Result<> scrub_slice(const Folder& folder, const Catalog& catalog, ScrubCursor& 
   } else if (cursor.part == ScrubCursor::Part::kImage) {
     CCR_TRY(check_blocks(folder, *manifest, cursor, pace));
   } else {
-    const LogTail tail = catalog.tail();
+    const LogTail& tail = durable.tail;
     const SegmentNumber number = std::max(cursor.next, manifest->log_start.segment);
     CCR_TRY(check_segment(folder, number, tail, pace));
     cursor.last_segment = cursor.last_segment.value_or(tail.segment);

@@ -13,6 +13,7 @@ namespace {
 constexpr uint64_t kSmallestCapacity = 64 * kKiB;
 constexpr uint64_t kLargestCapacity = 16 * kMiB;
 constexpr uint64_t kSegmentsPerLimit = 8;
+constexpr uint64_t kSegmentsPerFreeRoom = 16;  // only a segment that has been closed can be merged
 
 // Zeros double what a log writes, and spare each batch one write of metadata. That pays only for small ones.
 constexpr uint64_t kLargestBatchToZeroFor = 16 * kKiB;
@@ -62,7 +63,8 @@ SegmentSupply::SegmentSupply(Folder folder, uint64_t log_limit, Background& back
     : folder_(std::move(folder)),
       full_capacity_(
           std::bit_floor(std::clamp(log_limit / kSegmentsPerLimit, kSmallestCapacity, kLargestCapacity))),
-      background_(background) {}
+      background_(background),
+      usual_capacity_(kSmallestCapacity) {}
 
 void SegmentSupply::look_ahead(const Segment& current, uint64_t usual_batch_bytes) {
   if (!must_order(current)) return;
@@ -125,10 +127,14 @@ Result<> SegmentSupply::keep_spares(uint64_t most_bytes) {
 }
 
 Result<Segment> SegmentSupply::prepare(SegmentNumber number, Duration time_to_zero) {
+  const uint64_t affordable =
+      std::bit_floor((folder_.disk->look().free + spare_bytes_) / kSegmentsPerFreeRoom);
   if (const std::optional<SegmentNumber> spare = take_spare())
-    return reuse(folder_, *spare, number, full_capacity_);
-  const uint64_t capacity = std::min(full_capacity_, kSmallestCapacity << std::min<uint64_t>(number, 16));
-  Segment segment = CCR_TRY(create(folder_, number, capacity));
+    return reuse(folder_, *spare, number, usual_capacity_ = full_capacity_);
+  const uint64_t wanted = std::min(full_capacity_, kSmallestCapacity << std::min<uint64_t>(number, 16));
+  usual_capacity_ = std::clamp(affordable, kSmallestCapacity, wanted);
+  Segment segment = CCR_TRY(create(folder_, number, usual_capacity_));
+  folder_.disk->look();
   CCR_TRY(zero(segment, time_to_zero));
   return segment;
 }

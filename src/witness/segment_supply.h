@@ -25,6 +25,7 @@ class SegmentSupply {
   // From any thread.
   Result<> retire(SegmentNumber number);      // one that no reader needs any more
   Result<> keep_spares(uint64_t most_bytes);  // of those, from now on; at first there is no limit
+  uint64_t usual_capacity() const { return usual_capacity_; }  // that of the latest segment
   uint64_t spare_bytes() const { return spare_bytes_; }
 
  private:
@@ -38,6 +39,7 @@ class SegmentSupply {
   const Folder folder_;
   const uint64_t full_capacity_;
   Background& background_;
+  std::atomic<uint64_t> usual_capacity_;
   std::atomic<uint64_t> spare_bytes_ = 0;
   std::atomic<uint64_t> most_spare_bytes_ = UINT64_MAX;
 

@@ -15,8 +15,6 @@ using protocol::Stretch;
 
 constexpr uint64_t kBlankBytes = 256 * kKiB;  // of zeros, over which a write changes no metadata
 constexpr uint64_t kFullBytes = 16 * kMiB;    // a file with this much takes no further batch
-constexpr uint64_t kLeastFreeBytes = 16 * kMiB;
-constexpr uint64_t kLeastFreeInodes = 64;
 constexpr Duration kRetryInterval = 5s;
 constexpr uint64_t kFolderId = 0;  // among the unread, while it cannot be listed. No file is made meanwhile.
 
@@ -115,14 +113,14 @@ Result<> Stopgaps::keep_blanks(size_t count) {
 }
 
 // The witness that ends the need for a log may have to go on the same disk.
-Result<> Stopgaps::check_room() {
-  const uint64_t room = CCR_TRY(room_for_files(folder_.parent_path(), kLeastFreeInodes));
-  const std::scoped_lock lock(mutex_);
+Result<> Stopgaps::check_room(uint64_t bytes) {
+  std::unique_lock lock(mutex_);
   if (unread_.contains(kFolderId)) return tl::unexpected(*unread_.at(kFolderId).problem);
   uint64_t taken = 0;
   for (const auto& [id, file] : unread_) taken += file.bytes;
   for (const File& file : files_) taken += file.end;
-  if (room >= taken + kLeastFreeBytes) return {};
+  lock.unlock();
+  if (CCR_TRY(disk_.free_bytes()) > 0 && disk_.admits(kStopgapFrame.max_size + bytes, taken)) return {};
   return tl::unexpected(Error{fmt::format("the disk of {} is too full", folder_.string()), ENOSPC});
 }
 

@@ -7,13 +7,14 @@
 #include <map>
 #include <mutex>
 
+#include "witness/disk_budget.h"
 #include "witness/stopgap_file.h"
 
 namespace ccr::witness {
 
 class Stopgaps {
  public:
-  explicit Stopgaps(Path folder) : folder_(std::move(folder)) {}
+  Stopgaps(Path folder, DiskBudget& disk) : folder_(std::move(folder)), disk_(disk) {}
 
   struct Unread {
     Path path;
@@ -29,6 +30,7 @@ class Stopgaps {
 
   // Durable on return. It fails before the logs would take more than they leave free.
   Result<> append(const StopgapBatch& batch);
+  Result<> check_room(uint64_t bytes = 0);  // whether they could take so much more
   // So that a log's first write creates no file.
   Result<> keep_blanks(size_t count);
 
@@ -65,12 +67,12 @@ class Stopgaps {
   tl::unexpected<Error> distrust_files(protocol::WorkloadId workload, const std::string& why);
   Result<std::vector<StopgapBatch>> read_batches(uint64_t id) const;
   Result<uint64_t> make_blank() const;
-  Result<> check_room();
   Result<File*> take_file(protocol::WorkloadId workload);  // it is then busy
   Result<uint64_t> write(const File& file, const StopgapBatch& batch) const;
   void remove_if(const std::function<bool(const File&)>& goes);
 
   const Path folder_;
+  DiskBudget& disk_;
   std::mutex mutex_;
   std::list<File> files_;
   std::map<uint64_t, Unread> unread_;

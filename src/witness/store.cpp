@@ -5,6 +5,8 @@
 #include <sys/eventfd.h>
 #include <sys/stat.h>
 
+#include <thread>
+
 #include "base/priority.h"
 #include "witness/fill.h"
 #include "witness/log_writer.h"
@@ -20,15 +22,39 @@ using protocol::Index;
 
 constexpr uint64_t kQuickCheckBytes = 32 * kMiB;  // a larger copy is checked whole only after it has opened
 
+constexpr Duration kRoomPollInterval = 10ms;
+
+Result<> check_not_recalled(const std::stop_token& reader) {
+  if (!reader.stop_requested()) return {};
+  return tl::unexpected(Error{"its disk has no room to keep that epoch any longer", ECANCELED});
+}
+
+// A scrub's slice holds a whole image, so it too gives way.
+class SlicePace final : public Pace {
+ public:
+  SlicePace(Pace& pace, std::stop_token reader) : pace_(pace), reader_(std::move(reader)) {}
+
+  Result<> admit(size_t bytes) override {
+    return check_not_recalled(reader_).and_then([&] { return pace_.admit(bytes); });
+  }
+  bool is_urgent() const override { return pace_.is_urgent(); }
+
+ private:
+  Pace& pace_;
+  const std::stop_token reader_;
+};
+
 // For reading beside a guest's replies, on several threads. An append never finds more than one small request
 // in its way. See journal/restore-speed.md.
 class BackupPace final : public Pace {
  public:
-  explicit BackupPace(const Background& background) : background_(background) {}
+  BackupPace(const Background& background, std::stop_token reader)
+      : background_(background), reader_(std::move(reader)) {}
 
   Result<> perform(size_t /*bytes*/, const std::function<Result<>()>& request) override {
     const std::scoped_lock turn(mutex_);
     surge_break_.take([this] { return !background_.stopped(); });
+    CCR_TRY(check_not_recalled(reader_));
     return background_.status().and_then(request);
   }
   bool is_urgent() const override { return true; }
@@ -36,6 +62,7 @@ class BackupPace final : public Pace {
 
  private:
   const Background& background_;
+  const std::stop_token reader_;
   std::mutex mutex_;
   SurgeBreak surge_break_;
 };
@@ -93,6 +120,11 @@ Result<> write_and_discard(const Path& directory) {
       .write_durably(buffer.padded(as_bytes("probe")), 0);
 }
 
+Folder folder_at(const Path& directory, const Options& options, protocol::CopyId copy = 0) {
+  return {directory, copy, options.disk ? options.disk : std::make_shared<DiskBudget>(directory),
+          options.borrow_memory};
+}
+
 Result<> make_new_directory(const Path& directory) {
   const Path parent = std::filesystem::absolute(directory / "").parent_path().parent_path();
   CCR_TRY(make_private_directory(parent));
@@ -119,6 +151,9 @@ struct Store::State {
     if (!event) return fail_errno("cannot create an eventfd");
     auto state = std::make_shared<State>(std::move(parts), options, std::move(event));
     state->background.set_owner(state);
+    state->merger.open_account([weak = std::weak_ptr(state)] {
+      if (const std::shared_ptr<State> alive = weak.lock()) alive->merger.on_pressure();
+    });
     return state;
   }
 
@@ -152,13 +187,34 @@ struct Store::State {
                       std::shared_ptr<Background>(state, &state->background)};
   }
 
+  Result<> check(ScrubCursor& cursor, Pace& pace) const {
+    while (true) {
+      const std::stop_token reader = catalog.readers_token();
+      SlicePace giving_way(pace, reader);
+      Result<> checked = scrub_slice(folder, catalog, cursor, giving_way);
+      if (checked || !reader.stop_requested()) return checked;
+    }
+  }
+
+  // A fill may take no room that the disk's other witnesses need for their merges.
+  Result<> await_room() const {
+    DiskBudget::Room room = folder.disk->look();
+    for (; room.at_hand < 0 && room.is_being_freed; room = folder.disk->room()) {
+      CCR_TRY(background.status());
+      std::this_thread::sleep_for(kRoomPollInterval);
+    }
+    if (std::cmp_less_equal(-room.at_hand, DiskBudget::kFloorBytes)) return {};
+    errno = ENOSPC;
+    return fail_errno("{}: fill", folder.image().string());
+  }
+
   // By the slice, so that merges can free the log meanwhile.
   void check_in_background() {
     background.spawn("witness-scrub", [this]() -> Result<> {
       lower_priority();
       GentlePace pace(background);
       for (const ScrubCursor::Part part : {ScrubCursor::Part::kLog, ScrubCursor::Part::kImage}) {
-        for (ScrubCursor cursor{part}; !cursor.finished;) CCR_TRY(scrub_slice(folder, catalog, cursor, pace));
+        for (ScrubCursor cursor{part}; !cursor.finished;) CCR_TRY(check(cursor, pace));
       }
       return {};
     });
@@ -183,7 +239,8 @@ Result<std::unique_ptr<Store>> Store::create(const Path& directory, const protoc
                                              const protocol::Spec& spec, const Options& options) {
   if (spec.image_bytes > kMaxImageBytes) return fail("an image of {} bytes is too large", spec.image_bytes);
   CCR_TRY(make_new_directory(directory));
-  Result<std::shared_ptr<State>> state = State::make_empty({directory, member.id}, spec.image_bytes, options);
+  Result<std::shared_ptr<State>> state =
+      State::make_empty(folder_at(directory, options, member.id), spec.image_bytes, options);
   if (!state) {
     std::ignore = destroy(directory);  // the first error is the one to report
     return tl::unexpected(std::move(state.error()));
@@ -193,7 +250,7 @@ Result<std::unique_ptr<Store>> Store::create(const Path& directory, const protoc
 }
 
 Result<Store::Opened> Store::open(const Path& directory, const Options& options) {
-  Folder folder{directory};
+  Folder folder = folder_at(directory, options);
   Fd lock = CCR_TRY(folder.lock());
   Manifest manifest = CCR_TRY(Manifest::load(folder));
   folder.copy = manifest.member.id;
@@ -226,6 +283,7 @@ Result<Store::Opened> Store::open(const Path& directory, const Options& options)
   if (!options.merges_only_if_it_pays) CCR_TRY(state->supply.keep_spares(options.log_limit));
   for (const SegmentNumber number : merged) CCR_TRY(state->supply.retire(number));
   state->catalog.install(std::move(manifest));
+  folder.disk->look();
   if (!at_once) state->check_in_background();
   if (!recovered.record || recovered.record->archives.empty()) state->merger.consider();  // or keep_log does
   return Opened{std::unique_ptr<Store>(new Store(std::move(state))), std::move(recovered)};
@@ -244,6 +302,7 @@ Store::Store(std::shared_ptr<State> state) : state_(std::move(state)) {}
 Store::~Store() {
   state_->background.stop({"the store is closed", ECANCELED});
   state_->log.interrupt();
+  state_->merger.consider();
 }
 
 Result<> Store::seed(const protocol::Checkpoint& start) {
@@ -256,6 +315,7 @@ Result<> Store::seed(const protocol::Checkpoint& start) {
 Result<> Store::put(const image::BlockRun& run) {
   CCR_CHECK(state_->fill.has_value());
   CCR_TRY(state_->background.status());
+  if (!run.encoded.empty()) CCR_TRY(state_->await_room());
   Pace small_pieces;
   return state_->fill->put(run, small_pieces);
 }
@@ -297,6 +357,7 @@ void Store::probe() {
   if (state_->probing.exchange(true)) return;
   state_->background.spawn("witness-probe", [state = state_.get()] {
     Result<> written = write_and_discard(state->folder.path);
+    state->folder.disk->look();
     state->probing = false;
     return written || written.error().code == EIO || written.error().code == EROFS ? written : Result<>();
   });
@@ -315,14 +376,15 @@ Result<Ticket> Store::poll() {
 
 uint64_t Store::queued_bytes() const { return state_->log.queued_bytes(); }
 bool Store::backlogged() const { return state_->merger.backlogged(); }
-void Store::merge_now() { state_->merger.hurry(); }
+Wait Store::wait() const { return state_->merger.wait(); }
+bool Store::could_free_room() const { return state_->merger.could_free_room(); }
 
 std::optional<double> Store::merge_progress() const { return state_->merger.progress(); }
 
 std::shared_ptr<Renewal> Store::take_renewal() { return state_->merger.take_renewal(); }
 
 uint64_t Store::disk_bytes() const {
-  return state_->image->size() + state_->catalog.log_bytes() + state_->supply.spare_bytes();
+  return state_->image->disk_bytes() + state_->catalog.log_bytes() + state_->supply.spare_bytes();
 }
 
 Index Store::exact_from() const {
@@ -345,6 +407,11 @@ void Store::keep_log(uint64_t reader, Index after) {
   state_->merger.consider();
 }
 
+void Store::forget_readers_but(const std::set<uint64_t>& readers) {
+  state_->catalog.forget_readers_but(readers);
+  state_->merger.consider();
+}
+
 image::Doubt& Store::doubt() { return *state_->catalog.doubt(); }
 
 void Store::clear_of_doubt(Index through) {
@@ -363,8 +430,11 @@ Result<std::unique_ptr<image::Snapshot>> Store::snapshot(Index index) {
   return snapshot(index, Pace::full_speed());
 }
 
+std::stop_token Store::readers_token() const { return state_->catalog.readers_token(); }
+
 std::shared_ptr<Pace> Store::backup_pace() const {
-  return {new BackupPace(state_->background), [state = state_](const Pace* pace) { delete pace; }};
+  return {new BackupPace(state_->background, readers_token()),
+          [state = state_](const Pace* pace) { delete pace; }};
 }
 
 Result<std::unique_ptr<image::Snapshot>> Store::snapshot(Index index, Pace& pace) {
@@ -381,8 +451,6 @@ Result<> Store::read_stored(Index index, Pace& pace, image::StoredSink& sink) {
   return read_as_stored(CCR_TRY(State::plan_reading(state_, index)), pace, sink);
 }
 
-Result<> Store::check(ScrubCursor& cursor, Pace& pace) const {
-  return scrub_slice(state_->folder, state_->catalog, cursor, pace);
-}
+Result<> Store::check(ScrubCursor& cursor, Pace& pace) const { return state_->check(cursor, pace); }
 
 }  // namespace ccr::witness

@@ -7,6 +7,8 @@
 
 #include <memory>
 #include <optional>
+#include <set>
+#include <stop_token>
 #include <vector>
 
 #include "base/file.h"
@@ -17,6 +19,7 @@
 
 namespace ccr::witness {
 
+class DiskBudget;
 class Pace;
 class Renewal;
 class StoredFiles;
@@ -35,6 +38,17 @@ struct Options {
   // While the disk has room, the log may pass its limit, until a merge would free thrice what it writes.
   bool merges_only_if_it_pays = false;
   uint64_t least_log_to_renew = UINT64_MAX;  // a shorter one is always merged; see take_renewal
+  bool may_merge = true;
+  std::shared_ptr<DiskBudget> disk{};  // the host's; without it, the store knows of no other files
+  // Memory that spares a replay its scratch files. Each call opens a MemoryLoan.
+  std::function<std::function<bool(uint64_t)>()> borrow_memory{};
+};
+
+// What a store that should get no entries for now is waiting for. Either will free room on its disk.
+enum class Wait : uint8_t {
+  kNone,
+  kForMerge,   // its own or a neighbour's
+  kForReader,  // whose hold keeps its merges back
 };
 
 // What a copy held when its host stopped.
@@ -97,8 +111,9 @@ class Store final : public image::BlockSink {
   uint64_t disk_bytes() const;
   // Before this entry the image is not of one moment. Only a fill can end before the log has it.
   protocol::Index exact_from() const;
-  bool backlogged() const;  // the merge is behind: slow the guest. wake_fd fires when this ends.
-  void merge_now();         // all that is released, at full speed. It is backlogged until then.
+  bool backlogged() const;       // the merge is behind: slow the guest. wake_fd fires when this ends.
+  Wait wait() const;             // wake_fd fires when this changes
+  bool could_free_room() const;  // a store that has failed does so once it is opened again
   std::optional<double> merge_progress() const;  // from 0 to 1, while there is one
   // Null unless it wants a fresh image in place of a merge. wake_fd fires when it does. Any thread may fill
   // the result, and must drop it in any case. The store merges after all if it was not filled.
@@ -108,6 +123,7 @@ class Store final : public image::BlockSink {
   Hold hold(protocol::Index index);
   // For an archive: the same, until that reader's next call, or until a log limit of entries follows.
   void keep_log(uint64_t reader, protocol::Index after);
+  void forget_readers_but(const std::set<uint64_t>& readers);
   // While it is open, merges are put off and snapshots fail, but the store goes on.
   image::Doubt& doubt();
   void clear_of_doubt(protocol::Index through);  // a merge then takes those checks out of the log
@@ -122,8 +138,11 @@ class Store final : public image::BlockSink {
   // Gives the blocks and entries from which such a snapshot would be made. It tests their checksums, but no
   // page.
   Result<> read_stored(protocol::Index index, Pace& pace, image::StoredSink& sink);
-  std::shared_ptr<Pace> backup_pace()
-      const;  // one small request at a time; it fails once the store has ended
+  // For a reader that may take long, and begins now. It must end once this stops: the disk needs what it
+  // keeps.
+  std::stop_token readers_token() const;
+  // One small request at a time. It fails once the store, or that token, has stopped.
+  std::shared_ptr<Pace> backup_pace() const;
   Result<> check(ScrubCursor& cursor, Pace& pace) const;  // as scrub_slice
 
  private:

@@ -65,7 +65,7 @@ class OpenEpochTest : public ::testing::Test {
   TestHost host{{.heap_bytes = 64 * kMiB}};
   image::Image image{Fd(::dup(host.image().fd())), host.image().page_count()};
   uint64_t spare_bytes = kGiB;
-  Spill spill{"/absent", [this] { return spare_bytes; }};
+  Spill spill{std::make_shared<witness::DiskBudget>("/absent"), [this] { return spare_bytes; }};
   OpenEpoch epoch{host.guest(), image, spill, kLimits};
   uint64_t consumed = 0;
   uint64_t steps = 0;
@@ -178,7 +178,7 @@ Duration own_cpu_time() {
 
 // The copy's thread must record the crash before a replica takes its silence for a death.
 TEST_F(OpenEpochTest, WhatAnEndlessSenderLeftIsFreedOnAnotherThread) {
-  Spill on_disk{::testing::TempDir(), [] { return kGiB; }};
+  Spill on_disk{std::make_shared<witness::DiskBudget>(::testing::TempDir()), [] { return kGiB; }};
   std::optional<OpenEpoch> open;
   open.emplace(host.guest(), image, on_disk,
                EpochLimits{.own_bytes = kMiB, .output_beyond_image = 256 * kMiB});

@@ -12,7 +12,7 @@
 
 namespace ccr::witness {
 
-inline constexpr Options kTinyLog{64 * kKiB};
+inline const Options kTinyLog{64 * kKiB};
 
 protocol::Member test_member();
 protocol::Spec test_spec(uint64_t image_bytes = History::kPages * kPageSize);

@@ -19,8 +19,8 @@ Verdict refuse_new_blocks(const Operation& operation) {
 
 class FullDisk : public StoreTest {
  protected:
-  static constexpr Options kLongLog{.open_async_writer = open_no_writer};
-  static constexpr Options kShortLog{.log_limit = kTinyLog.log_limit, .open_async_writer = open_no_writer};
+  static inline const Options kLongLog{.open_async_writer = open_no_writer};
+  static inline const Options kShortLog{.log_limit = kTinyLog.log_limit, .open_async_writer = open_no_writer};
 
   uint64_t log_end() const {
     uint64_t end = 0;
@@ -167,14 +167,27 @@ TEST_F(FullDisk, IsReadAndMergedWithoutScratchFiles) {
   close();
 
   std::atomic<int> refusals = 0;
+  std::atomic<bool> is_full = true;
   const SimulatedDisk disk(directory_, [&](const Operation& operation) {
     if (!operation.name.starts_with("#")) return Verdict{};  // as Linux names a file that has none
     ++refusals;
-    return Verdict{ENOSPC};
+    return Verdict{is_full ? ENOSPC : 0};
   });
   ASSERT_OK(reopen(kLongLog));
   ASSERT_OK(check());
   ASSERT_GT(refusals.exchange(0), 0);
+
+  for (const uint64_t spare : {kGiB, 4 * kKiB}) {  // all of the changes, and some
+    const auto loan = std::make_shared<int>();
+    Options options = kLongLog;
+    options.borrow_memory = [&] { return [loan, spare](uint64_t bytes) { return bytes <= spare; }; };
+    ASSERT_OK(reopen(options));
+    is_full = spare == kGiB;
+    ASSERT_OK(check());
+    EXPECT_EQ(refusals.exchange(0) == 0, is_full);
+    EXPECT_EQ(loan.use_count(), 1);
+  }
+  is_full = true;
   ASSERT_OK(reopen(kShortLog));
   ASSERT_TRUE(
       eventually([&] { return !append(1) || Manifest::load({directory_})->checkpoint.position.index > 0; }));

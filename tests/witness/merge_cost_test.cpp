@@ -15,8 +15,7 @@ using Call = SimulatedDisk::Call;
 constexpr BlockNumber kUsedBlocks = 4;
 constexpr PageNumber kUsedPages = kUsedBlocks * kPagesPerBlock;
 constexpr uint64_t kStateBytes = kUsedPages * kPageSize;
-constexpr Options kFrugal{
-    .log_limit = kMiB, .open_async_writer = open_no_writer, .merges_only_if_it_pays = true};
+const Options kFrugal{.log_limit = kMiB, .open_async_writer = open_no_writer, .merges_only_if_it_pays = true};
 
 uint64_t bytes_read_by_process() {
   std::string label;

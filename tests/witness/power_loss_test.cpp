@@ -1,4 +1,6 @@
 // Cuts the power before each kind of change to the disk, and opens what is left.
+#include <thread>
+
 #include "tests/witness/driver.h"
 #include "tests/witness/simulated_disk.h"
 #include "witness/manifest.h"
@@ -24,30 +26,38 @@ class PowerLoss : public StoreTest {
     std::filesystem::remove_all(directory_);
     for (int life = 0; life < lives; ++life) {
       std::vector<Crash> crashes;
+      bool has_failed = false;
       {
         const SimulatedDisk disk(directory_, [&](const Operation& operation) {
           // Appends are most of the operations, and much alike.
           if (!operation.name.starts_with("log") || random() % appends_per_crash_ == 0) {
             crashes.push_back({operation, disk.after_power_loss(random), driver.bounds()});
           }
-          return SimulatedDisk::Verdict{.ignored = skips(operation)};
+          const int error = driver.bounds().filled ? fault_(operation, random) : 0;
+          has_failed |= error != 0;
+          return SimulatedDisk::Verdict{error, skips(operation)};
         });
         Result<> lived = live(driver, life == 0);
         close();
-        CCR_TRY(lived);
+        if (!has_failed) CCR_TRY(lived);
       }
+      crashes.push_back({{Call::kWrite, "nothing"}, read_files(directory_), driver.bounds()});
       for (const Crash& crash : crashes) CCR_TRY(restart(driver, crash, false));
-      CCR_TRY(restart(driver, crashes[crashes.size() - 1 - random() % (crashes.size() / 4)], true));
+      CCR_TRY(restart(
+          driver, crashes[crashes.size() - 1 - random() % std::max<size_t>(crashes.size() / 4, 1)], true));
     }
     return {};
   }
 
   Options options_{kTinyLog.log_limit, open_simulated_writer};
   History::Kind kind_ = History::Kind::kMixed;
+  std::function<int(const Operation&, std::mt19937_64&)> fault_ = [](const auto&, auto&) { return 0; };
+  bool merges_in_restarts_ = true;
   int steps_ = 200;
   uint64_t appends_per_crash_ = 4;
   std::set<std::pair<Call, std::string>> kinds_;
   std::set<uint64_t> fresh_images_;  // that a crash left, by their checkpoints
+  int half_merged_ = 0;              // images that a crash left between the steps of a merge
   int incomplete_images_ = 0;        // that a crash left after a merge
 
  private:
@@ -61,7 +71,8 @@ class PowerLoss : public StoreTest {
     for (int step = 0; step < steps_; ++step) {
       CCR_TRY(driver.step(*store_));
       if (step % 100 == 0) store_->save_record({test_spec()});
-      if (!eventually([&] { return !store_->backlogged(); })) return fail("a merge never ended");
+      if (!eventually([&] { return !store_->backlogged() || !store_->poll(); }))
+        return fail("a merge never ended");
     }
     return driver.settle(*store_);
   }
@@ -70,7 +81,7 @@ class PowerLoss : public StoreTest {
     const std::string& name = crash.before.name;
     kinds_.emplace(crash.before.call, name.substr(0, name.find_first_of("-.")));
     write_files(directory_, crash.files);
-    Result<Store::Opened> opened = Store::open(directory_, {});
+    Result<Store::Opened> opened = Store::open(directory_, {.may_merge = merges_in_restarts_});
     if (!opened && !crash.bounds.filled && !crash.files.contains("manifest")) return {};
     Result<size_t> state =
         opened.and_then([&](Store::Opened& copy) { return driver.judge(copy, crash.bounds); });
@@ -82,6 +93,7 @@ class PowerLoss : public StoreTest {
     if (!manifest.filled_as_of.empty() &&
         manifest.filled_as_of.begin()->second > History::kFirst + History::kBlocks)
       fresh_images_.insert(manifest.checkpoint.position.checksum);
+    if (manifest.filled_as_of.size() > 1 && manifest.filled_as_of.rbegin()->second == 0) ++half_merged_;
     if (go_on) driver.resume(*state, opened->recovered);
     store_ = std::move(opened->store);
     close();
@@ -131,6 +143,44 @@ TEST_F(PowerLoss, LosesNothingAmidRenewals) {
     ASSERT_OK(run(seed, 1, [](const Operation&) { return false; }));
   EXPECT_FALSE(fresh_images_.empty());
 }
+
+class PowerLossOfKind : public PowerLoss, public testing::WithParamInterface<History::Kind> {
+  void TearDown() override { SimulatedDisk::most_free_bytes = UINT64_MAX; }
+};
+
+TEST_P(PowerLossOfKind, LosesNothingBetweenTheStepsOfAMerge) {
+  kind_ = GetParam();
+  merges_in_restarts_ = false;  // so that the manifest is the one that the crash left
+  SimulatedDisk::most_free_bytes = DiskBudget::kFloorBytes;
+  for (uint64_t seed = 1; seed < 30 && half_merged_ < 20; ++seed)
+    ASSERT_OK(run(seed, 3, [](const Operation&) { return false; }));
+  EXPECT_GE(half_merged_, 20);
+  EXPECT_THAT(kinds_, testing::Contains(std::pair(Call::kDeallocate, "image")));
+}
+
+TEST_P(PowerLossOfKind, LosesNothingOnADiskThatIsAlsoFullSlowAndFailing) {
+  kind_ = GetParam();
+  merges_in_restarts_ = false;
+  appends_per_crash_ = 16;
+  std::set<std::string> failed;
+  fault_ = [&](const Operation& operation, std::mt19937_64& random) {
+    if (random() % 50 == 0)
+      SimulatedDisk::most_free_bytes = random() % 2 == 0 ? random() % (10 * kMiB) : kGiB;
+    if (random() % 50 == 0) std::this_thread::sleep_for(random() % 20 * 1ms);
+    if (random() % (operation.name.starts_with("log") ? 400 : 30) != 0) return 0;
+    failed.insert(operation.name.substr(0, operation.name.find_first_of("-.")));
+    return random() % 4 == 0 ? EIO : ENOSPC;
+  };
+  const std::set<std::string> wanted{"log", "image", "manifest", "copy"};
+  for (uint64_t seed = 1; seed <= 2 || (seed < 30 && !std::ranges::includes(failed, wanted)); ++seed) {
+    SCOPED_TRACE(seed);
+    ASSERT_OK(run(seed, 4, [](const Operation&) { return false; }));
+  }
+  EXPECT_THAT(failed, testing::IsSupersetOf(wanted));
+}
+
+INSTANTIATE_TEST_SUITE_P(Guests, PowerLossOfKind,
+                         testing::Values(History::Kind::kMixed, History::Kind::kDense));
 
 class SkippedSync : public PowerLoss, public testing::WithParamInterface<const char*> {};
 

@@ -11,8 +11,7 @@ namespace {
 
 using protocol::Index;
 
-constexpr Options kRenewing{
-    .log_limit = 2 * kMiB, .open_async_writer = open_no_writer, .least_log_to_renew = 0};
+const Options kRenewing{.log_limit = 2 * kMiB, .open_async_writer = open_no_writer, .least_log_to_renew = 0};
 
 class Renewing : public StoreTest {
  protected:

@@ -2,11 +2,13 @@
 
 #include <fcntl.h>
 #include <sys/eventfd.h>
+#include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <fstream>
 #include <future>
+#include <set>
 #include <thread>
 
 namespace ccr::witness {
@@ -18,6 +20,35 @@ std::mutex disk_mutex;
 SimulatedDisk* disk = nullptr;
 
 Path path_of(int fd) { return std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", fd)); }
+
+struct {
+  std::mutex mutex;
+  std::string root;  // empty without a Size
+  uint64_t bytes = 0;
+  std::set<int> nameless;  // descriptors, which may have been closed or used again since
+  int refusals = 0;
+
+  bool has(const Path& path) const { return !root.empty() && path.string().starts_with(root); }
+
+  uint64_t used() const {
+    std::map<ino_t, uint64_t> files;
+    const auto add = [&](const std::string& path) {
+      if (struct stat status{}; ::stat(path.c_str(), &status) == 0 && S_ISREG(status.st_mode))
+        files[status.st_ino] = status.st_blocks * S_BLKSIZE;
+    };
+    std::error_code error;
+    for (std::filesystem::recursive_directory_iterator file(root, error); file != end(file);
+         file.increment(error))
+      add(file->path());
+    for (const int fd : nameless) {
+      const std::string link = fmt::format("/proc/self/fd/{}", fd);
+      if (has(std::filesystem::read_symlink(link, error))) add(link);
+    }
+    uint64_t total = 0;
+    for (const auto& [inode, size] : files) total += size;
+    return total;
+  }
+} sized;
 
 // Now and then it refuses a write, or ends one early, as the kernel may.
 class SimulatedWriter final : public AsyncWriter {
@@ -60,6 +91,33 @@ class SimulatedWriter final : public AsyncWriter {
 
 std::unique_ptr<AsyncWriter> open_simulated_writer(int event_fd) {
   return std::make_unique<SimulatedWriter>(event_fd);
+}
+
+SimulatedDisk::Size::Size(const Path& root, uint64_t bytes) {
+  const std::scoped_lock lock(sized.mutex);
+  sized.root = std::filesystem::weakly_canonical(root);
+  sized.bytes = bytes;
+  sized.refusals = 0;
+}
+
+SimulatedDisk::Size::~Size() {
+  const std::scoped_lock lock(sized.mutex);
+  sized.root.clear();
+}
+
+void SimulatedDisk::Size::set(uint64_t bytes) {
+  const std::scoped_lock lock(sized.mutex);
+  sized.bytes = bytes;
+}
+
+uint64_t SimulatedDisk::Size::used() const {
+  const std::scoped_lock lock(sized.mutex);
+  return sized.used();
+}
+
+int SimulatedDisk::Size::refusals() const {
+  const std::scoped_lock lock(sized.mutex);
+  return sized.refusals;
 }
 
 SimulatedDisk::SimulatedDisk(const Path& directory, Observer observer)
@@ -113,6 +171,7 @@ void SimulatedDisk::record(const Operation& operation, const std::string& target
       return change_name({operation.name, "", nullptr});
     case Call::kWrite:
     case Call::kAllocate:
+    case Call::kDeallocate:
       return file->unsynced.push_back({offset, {bytes.begin(), bytes.end()}});
     case Call::kSyncFile:
       for (const Write& write : std::exchange(file->unsynced, {}))
@@ -173,10 +232,32 @@ void write_files(const Path& directory, const FileContents& files) {
 
 using ccr::witness::path_of;
 using ccr::witness::SimulatedDisk;
+using ccr::witness::sized;
 using Call = SimulatedDisk::Call;
 
 // NOLINTBEGIN(bugprone-reserved-identifier): the linker's --wrap chooses these names
 extern "C" {
+
+int __real_fallocate(int fd, int mode, off_t offset, off_t size);
+
+// Allocates what a call is about to need. If that does not fit, it frees the part that the call would add.
+static bool fits(int fd, off_t offset, off_t size) {
+  const std::scoped_lock lock(sized.mutex);
+  if (!sized.has(path_of(fd))) return true;
+  struct stat before{};
+  struct stat after{};
+  ::fstat(fd, &before);
+  if (before.st_nlink == 0) sized.nameless.insert(fd);
+  __real_fallocate(fd, FALLOC_FL_KEEP_SIZE, offset, size);
+  ::fstat(fd, &after);
+  if (after.st_blocks <= before.st_blocks || sized.used() <= sized.bytes) return true;
+  const off_t added = std::min<off_t>(size, (after.st_blocks - before.st_blocks) * S_BLKSIZE);
+  __real_fallocate(fd, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset + size - added, added);
+  if (offset + size > before.st_size) std::ignore = ::ftruncate(fd, before.st_size);
+  ++sized.refusals;
+  errno = ENOSPC;
+  return false;
+}
 
 int __real_open(const char* path, int flags, mode_t mode);
 int __wrap_open(const char* path, int flags, mode_t mode) {
@@ -186,15 +267,21 @@ int __wrap_open(const char* path, int flags, mode_t mode) {
 
 ssize_t __real_pwrite(int fd, const void* data, size_t size, off_t offset);
 ssize_t __wrap_pwrite(int fd, const void* data, size_t size, off_t offset) {
-  const auto real = [&] { return static_cast<int>(__real_pwrite(fd, data, size, offset)); };
+  const auto real = [&] {
+    return fits(fd, offset, static_cast<off_t>(size))
+               ? static_cast<int>(__real_pwrite(fd, data, size, offset))
+               : -1;
+  };
   return SimulatedDisk::intercept(Call::kWrite, path_of(fd), real, {},
                                   {static_cast<const uint8_t*>(data), size}, offset);
 }
 
-int __real_fallocate(int fd, int mode, off_t offset, off_t size);
 int __wrap_fallocate(int fd, int mode, off_t offset, off_t size) {
   const auto real = [&] { return __real_fallocate(fd, mode, offset, size); };
-  return SimulatedDisk::intercept(Call::kAllocate, path_of(fd), real, {}, {}, offset + size);
+  if ((mode & FALLOC_FL_PUNCH_HOLE) != 0)
+    return SimulatedDisk::intercept(Call::kDeallocate, path_of(fd), real, {}, ccr::Bytes(size), offset);
+  const auto if_it_fits = [&] { return fits(fd, offset, size) ? real() : -1; };
+  return SimulatedDisk::intercept(Call::kAllocate, path_of(fd), if_it_fits, {}, {}, offset + size);
 }
 
 // No test cuts the real power, so none waits for a real sync.
@@ -208,11 +295,14 @@ int __wrap_rename(const char* from, const char* to) {
   return SimulatedDisk::intercept(Call::kRename, from, [&] { return __real_rename(from, to); }, to);
 }
 
-int __real_fstatvfs(int fd, struct statvfs* disk);
-int __wrap_fstatvfs(int fd, struct statvfs* disk) {
-  const int result = __real_fstatvfs(fd, disk);
-  if (result == 0) disk->f_bavail = std::min(disk->f_bavail, SimulatedDisk::most_free_bytes / disk->f_frsize);
-  return result;
+int __real_statvfs(const char* path, struct statvfs* disk);
+int __wrap_statvfs(const char* path, struct statvfs* disk) {
+  if (__real_statvfs(path, disk) != 0) return -1;
+  uint64_t most = SimulatedDisk::most_free_bytes;
+  if (const std::scoped_lock lock(sized.mutex); sized.has(std::filesystem::weakly_canonical(path)))
+    most = sized.bytes - std::min(sized.bytes, sized.used());
+  disk->f_bavail = std::min(disk->f_bavail, most / disk->f_frsize);
+  return 0;
 }
 
 int __real_unlink(const char* path);

@@ -18,7 +18,16 @@ using FileContents = std::map<std::string, Bytes>;
 
 class SimulatedDisk {
  public:
-  enum class Call : uint8_t { kCreate, kWrite, kAllocate, kSyncFile, kSyncDirectory, kRename, kUnlink };
+  enum class Call : uint8_t {
+    kCreate,
+    kWrite,
+    kAllocate,
+    kDeallocate,
+    kSyncFile,
+    kSyncDirectory,
+    kRename,
+    kUnlink
+  };
   struct Operation {
     Call call;
     std::string name;
@@ -39,6 +48,17 @@ class SimulatedDisk {
   FileContents after_power_loss(std::mt19937_64& random) const;
 
   static inline std::atomic<uint64_t> most_free_bytes = UINT64_MAX;  // that any disk owns up to
+
+  // While it lives, the files below `root`, with or without a name, have a disk of their own of that size.
+  class Size {
+   public:
+    Size(const Path& root, uint64_t bytes);
+    ~Size();
+
+    void set(uint64_t bytes);
+    uint64_t used() const;
+    int refusals() const;  // of writes that did not fit
+  };
 
   static int intercept(Call call, const Path& path, const std::function<int()>& real, const Path& target = {},
                        ByteView bytes = {}, uint64_t offset = 0);

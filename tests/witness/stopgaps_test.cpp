@@ -65,10 +65,11 @@ class StopgapLogs : public StoreTest {
   }
 
   protocol::Log log_;
+  DiskBudget disk_{scratch_};
 };
 
 TEST_F(StopgapLogs, OneThatIsMovedAwayIsNotListedUntilItIsBack) {
-  Stopgaps logs(directory_);
+  Stopgaps logs(directory_, disk_);
   write_three_batches(logs);
   const Path path = logs.pieces(kBook).at(0).first;
   std::filesystem::rename(path, directory_ / "away");
@@ -80,10 +81,10 @@ TEST_F(StopgapLogs, OneThatIsMovedAwayIsNotListedUntilItIsBack) {
 }
 
 TEST_F(StopgapLogs, GiveBackWhatWasWrittenAlsoAfterARestart) {
-  Stopgaps logs(directory_);
+  Stopgaps logs(directory_, disk_);
   write_three_batches(logs);
   expect_three_batches(logs);
-  Stopgaps reopened(directory_);
+  Stopgaps reopened(directory_, disk_);
   load(reopened);
   expect_three_batches(reopened);
   ASSERT_OK(reopened.append(batch(8, 9)));
@@ -91,19 +92,19 @@ TEST_F(StopgapLogs, GiveBackWhatWasWrittenAlsoAfterARestart) {
 }
 
 TEST_F(StopgapLogs, OfVersion1OpenWhole) {
-  Stopgaps logs(Path(CCR_SAMPLES) / "stopgaps-v1");
+  Stopgaps logs(Path(CCR_SAMPLES) / "stopgaps-v1", disk_);
   load(logs);
   expect_three_batches(logs);
 }
 
 TEST_F(StopgapLogs, DamageCostsOnlyItsBatch) {
-  Stopgaps logs(directory_);
+  Stopgaps logs(directory_, disk_);
   write_three_batches(logs);
   FileContents files = read_files(directory_);
   files.begin()->second[kSectorSize + 200] ^= 1;
   write_files(directory_, files);
   EXPECT_FALSE(indexes(logs, stretch({1, 2}, {2, 5})));
-  Stopgaps reopened(directory_);
+  Stopgaps reopened(directory_, disk_);
   load(reopened);
   EXPECT_THAT(reopened.list(),
               ElementsAre(stretch({}, {1, 2}), stretch({1, 2}, {2, 3}), stretch({2, 7}, {2, 8})));
@@ -112,9 +113,9 @@ TEST_F(StopgapLogs, DamageCostsOnlyItsBatch) {
 }
 
 TEST_F(StopgapLogs, ThoseThatAreNotReadYetAreNoBlanks) {
-  Stopgaps logs(directory_);
+  Stopgaps logs(directory_, disk_);
   write_three_batches(logs);
-  Stopgaps reopened(directory_);
+  Stopgaps reopened(directory_, disk_);
   reopened.find_files();
   EXPECT_EQ(reopened.unread().size(), 1U);
   ASSERT_OK(reopened.keep_blanks(0));
@@ -124,13 +125,13 @@ TEST_F(StopgapLogs, ThoseThatAreNotReadYetAreNoBlanks) {
 }
 
 TEST_F(StopgapLogs, OneThatIsWhollyDamagedIsKeptReportedAndTriedAgain) {
-  Stopgaps logs(directory_);
+  Stopgaps logs(directory_, disk_);
   write_three_batches(logs);
   const FileContents sound = read_files(directory_);
   FileContents files = sound;
   for (size_t sector = 0; sector < 3; ++sector) files.begin()->second[sector * kSectorSize + 100] ^= 1;
   write_files(directory_, files);
-  Stopgaps reopened(directory_);
+  Stopgaps reopened(directory_, disk_);
   load(reopened);
   ASSERT_OK(reopened.keep_blanks(0));
   EXPECT_EQ(read_files(directory_), files);
@@ -142,12 +143,12 @@ TEST_F(StopgapLogs, OneThatIsWhollyDamagedIsKeptReportedAndTriedAgain) {
 }
 
 TEST_F(StopgapLogs, AFileOfALaterVersionIsKept) {
-  Stopgaps logs(directory_);
+  Stopgaps logs(directory_, disk_);
   write_three_batches(logs);
   FileContents files = read_files(directory_);
   ++files.begin()->second[sizeof kStopgapFrame.magic];
   write_files(directory_, files);
-  Stopgaps reopened(directory_);
+  Stopgaps reopened(directory_, disk_);
   load(reopened);
   ASSERT_OK(reopened.keep_blanks(0));
   EXPECT_THAT(reopened.list(), IsEmpty());
@@ -155,7 +156,7 @@ TEST_F(StopgapLogs, AFileOfALaterVersionIsKept) {
 }
 
 TEST_F(StopgapLogs, BeginInAFileThatWasMadeReady) {
-  Stopgaps logs(directory_);
+  Stopgaps logs(directory_, disk_);
   ASSERT_OK(logs.keep_blanks(2));
   write_three_batches(logs);
   EXPECT_EQ(read_files(directory_).size(), 2U);
@@ -165,7 +166,7 @@ TEST_F(StopgapLogs, BeginInAFileThatWasMadeReady) {
 }
 
 TEST_F(StopgapLogs, ALongOneSpansFilesWhichGoOnceAllInThemIsObsolete) {
-  Stopgaps logs(directory_);
+  Stopgaps logs(directory_, disk_);
   for (Index index = 0; index < 20; ++index) ASSERT_OK(logs.append(batch(index, index + 1, kMiB)));
   EXPECT_THAT(logs.list(), ElementsAre(stretch({}, {1, 2}), stretch({1, 2}, {2, 20})));
   EXPECT_EQ(indexes(logs, stretch({2, 15}, {2, 17})), (std::vector<Index>{16, 17}));
@@ -177,9 +178,37 @@ TEST_F(StopgapLogs, ALongOneSpansFilesWhichGoOnceAllInThemIsObsolete) {
   EXPECT_EQ(read_files(directory_).size(), 1U);
 }
 
+TEST_F(StopgapLogs, KeepEveryConfirmedEntryThroughFailedWritesAndPowerCuts) {
+  std::mt19937_64 random(1);
+  std::vector<std::pair<FileContents, Index>> crashes;
+  Index confirmed = 2;
+  {
+    const SimulatedDisk* watched = nullptr;
+    const SimulatedDisk disk(directory_, [&](const SimulatedDisk::Operation&) {
+      crashes.emplace_back(watched->after_power_loss(random), confirmed);
+      return SimulatedDisk::Verdict{random() % 12 != 0 ? 0 : random() % 2 == 0 ? EIO : ENOSPC};
+    });
+    watched = &disk;
+    Stopgaps logs(directory_, disk_);
+    while (confirmed < 40) {
+      if (random() % 8 == 0) std::ignore = logs.keep_blanks(random() % 3);
+      if (const Index last = confirmed + 1 + random() % 3; logs.append(batch(confirmed, last, 3000)))
+        confirmed = last;
+    }
+  }
+  for (const auto& [files, last] : crashes) {
+    write_files(directory_, files);
+    Stopgaps reopened(directory_, disk_);
+    load(reopened);
+    for (Index index = 3; index <= last; ++index)
+      ASSERT_EQ(indexes(reopened, stretch({index == 3 ? 1U : 2U, index - 1}, {2, index})),
+                std::vector{index});
+  }
+}
+
 // Writes tests/samples/stopgaps-new.
 TEST_F(StopgapLogs, DISABLED_WriteSample) {
-  Stopgaps logs(directory_);
+  Stopgaps logs(directory_, disk_);
   write_three_batches(logs);
   FileContents files = read_files(directory_);
   files.begin()->second.resize(4 * kSectorSize);  // the rest is zeros
