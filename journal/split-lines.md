@@ -40,6 +40,41 @@ I had expected a third of the CPU, and got 85%. An edit's place depends on the o
 Cutting the instructions from 6,500 to 5,800 changed no time. Finding the field's end beside the first difference, and not after it, saved a tenth.
 Pairing fields by their number would break that chain, for about five more bytes. It would save 0.1 µs of a burst's 16, and was not built.
 
+## What came after
+
+Each row is one change, on the same chunks.
+
+| Change | Bytes a request | µs on the primary |
+|---|---|---|
+| A partial line that comes again with no other words is dropped. One a request does, having lost its tag | 198 to 192 | The same, and 0.02 less to decode |
+| The guest drops it instead, by a table of places in its log. Not kept | 8 less | 0.11 more in the guest, which misses that table in the cache |
+| Through gateways, replies quote the values that the thread coded last, and do not unpack them | The same | 0.2 less |
+
+With effort, the lines at first went as before, through zstd. A host takes that way behind a round trip of 0.5 ms, and for a slow disk, so it matters on a real rack.
+
+| With light effort | Bytes a request | µs to encode | To decode |
+|---|--:|--:|--:|
+| The plain log through zstd | 205 | 5.6 | 1.27 |
+| **Split, with Huffman codes for the edits and the kinds** | 184 | 1.3 | 0.51 |
+| And for the letters | 182 | 1.5 | 0.59 |
+| zstd for the edits and the kinds | 176 | 1.75 | 0.58 |
+| And for the words, in place of packing | 175 | 2.5 | 0.78 |
+
+Edits cut prose into pieces in which zstd finds less: records of 100 letters grew by 35%. So with effort a text goes whole unless its edits save a third.
+
+## Twenty guests
+
+32 vCPUs of AMD EPYC that ran nothing else, by `bench/account --guests 20 --burst`, with witnesses on the one disk. The two builds took turns, on three seeds, before repeated lines were dropped. Primaries still read each socket at once.
+
+| | Packed words | Split lines |
+|---|---|---|
+| To the standby, MB/s | 150, 149, 150 | 109, 109, 110 |
+| In the burst, µs a request on the primary | 9.0, 8.4, 8.2 | 8.5, 8.1, 8.5 |
+| On the standby | 1.55, 1.53, 1.62 | 1.45, 1.50, 1.47 |
+| The worst server's p99, ms | 369, 254, 319 | 225, 303, 129 |
+
+The bytes fell to 0.73. The CPU hardly moved, and the p99s overlap.
+
 ## Other coders of the partial lines' words
 
 Counted on the same chunks, and not built.
@@ -52,4 +87,5 @@ Counted on the same chunks, and not built.
 | Its low bytes that differ from the last line of its kind, or a recent word, or digits | 68 |
 
 A pointer comes two or three times in one request, which the table of recent words finds and no earlier line does. The last row would add a step for each word to both sides, for 4% of the bytes.
+Of a request's 9 words that take all four bytes, 2.4 point into a line that is logged nearby. Naming that line would save about 6 bytes, for a search.
 Coding a line's number against the last line of its kind saved 2 bytes of 30, so it is only coded against the previous line.

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "codec/delta.h"
+#include "codec/last_values.h"
 #include "codec/line_guesser.h"
 #include "codec/moves.h"
 #include "codec/pages.h"
@@ -291,7 +292,11 @@ Result<ByteView> values_of(ByteView encoded, size_t max_size, Bytes& scratch) {
   if (encoded.empty()) return encoded;
   Reader reader(encoded.subspan(sizeof kDeltaVersion));
   for (size_t stream = 1; stream < kPatchStreams; ++stream) skip_stream(reader);
-  return read_stream(reader, max_size, scratch);
+  const bool is_last = !last_values.coded.empty() && last_values.values.size() <= max_size &&
+                       as_text(Reader(reader).rest()).starts_with(as_text(last_values.coded));
+  if (!is_last) return read_stream(reader, max_size, scratch);
+  scratch = last_values.values;
+  return ByteView(scratch);
 }
 
 void prefetch(const Change& change, const uint8_t* page) {

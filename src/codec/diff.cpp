@@ -24,18 +24,6 @@ bool has_all(uint64_t bits, uint64_t wanted) { return (bits & wanted) == wanted;
 
 __attribute__((target("xsave"))) uint64_t registers_that_the_kernel_saves() { return _xgetbv(0); }
 
-// By eight of its lines, the first and the last among them.
-bool seems_overwritten(Simd simd, const uint8_t* before, const uint8_t* after) {
-  constexpr size_t kSamples = 8, kStep = (kPageSize - kLineSize) / (kSamples - 1);
-  size_t bytes = 0;
-  for (size_t at = 0; at < kPageSize; at += kStep) {
-    const size_t differing = count_differing(simd, before + at, after + at, 1);
-    if (differing == 0) return false;
-    bytes += differing;
-  }
-  return bytes * kLinesPerPage > kAlwaysPatchBytes * kSamples;
-}
-
 }  // namespace
 
 Simd best_simd() {
@@ -70,13 +58,6 @@ void SweepFinder::note_whole(PageNumber page) {
 }
 
 void DeltaWriter::page(PageNumber page, const uint8_t* before, const uint8_t* after, Sweeps sweeps) {
-  SweepFinder longer = sweep_;
-  longer.note_whole(page);
-  if (sweeps == Sweeps::kWhole && longer.is_under_way() && !longer.is_at_sample() &&
-      seems_overwritten(simd_, before, after)) {
-    sweep_ = longer;
-    return whole(page, after);
-  }
   const Difference difference = compare_page(simd_, before, after);
   if (sweeps == Sweeps::kWhole && sweep_.is_in_sweep(page, difference) && !sweep_.is_at_sample()) {
     whole(page, after);

@@ -7,6 +7,7 @@
 
 #include "codec/columns.h"
 #include "codec/delta.h"
+#include "codec/last_values.h"
 #include "codec/line_guesser.h"
 #include "codec/moves.h"
 #include "codec/pages.h"
@@ -90,7 +91,7 @@ class Streams {
 
   // All since the last call make one change.
   void end_split_lines() {
-    const LineCounts now = split_.counts(), before = std::exchange(split_before_, now);
+    const LineCounts now = split_.end_moment(), before = std::exchange(split_before_, now);
     if (now.partial == before.partial && now.full == before.full) return;
     begin_change(last_page_);
     add_step(Step::kSplitLines);
@@ -135,8 +136,12 @@ class Streams {
     write_stream(places_, unless_stored(Search::kFrequencies), out);
     write_stream(steps_, unless_stored(Search::kFrequencies), out);
     const bool packs_words = effort == Effort::kNone && version_ != kDeltaVersion;
-    for (const Bytes* stream : {&masks_, &values_})
-      write_stream(*stream, packs_words ? Search::kWords : unless_stored(Search::kRepeats), out);
+    const Search search = packs_words ? Search::kWords : unless_stored(Search::kRepeats);
+    write_stream(masks_, search, out);
+    last_values.coded.clear();
+    write_stream(values_, search, last_values.coded);
+    last_values.values.swap(values_);
+    append(out, last_values.coded);
     if (version_ == kSplitDeltaVersion) split_.write(effort != Effort::kNone, out);
     page_writer_.write(pages_, packing, out);
   }

@@ -29,9 +29,18 @@ bool is_in_image(LineNumber line, PageNumber page_count) { return line / kLinesP
 }  // namespace
 
 void SplitLinesWriter::clear() {
+  end_moment();
   used_ = {};
   for (const uint32_t kind : named_kinds_) name_of_kind_[kind] = 0;
   named_kinds_.clear();
+}
+
+LineCounts SplitLinesWriter::end_moment() {
+  if (std::exchange(has_seen_, false) && ++moment_ == 0) {
+    seen_.clear();
+    moment_ = 1;
+  }
+  return {used_.partial, used_.full};
 }
 
 [[gnu::noinline]] uint8_t* SplitLinesWriter::introduce(uint32_t kind, uint8_t* codes) {
@@ -46,6 +55,8 @@ void SplitLinesWriter::clear() {
 bool SplitLinesWriter::add(const Lines& lines, PageNumber page_count) {
   const size_t count = lines.heads.size();
   name_of_kind_.resize(kKinds);
+  has_seen_ = true;
+  seen_.resize(size_t{1} << kSeenBits);
   if (full_numbers_.size() < used_.full + count) full_numbers_.resize(used_.full + count);
   names_.reserve(used_.partial + count);
   codes_.reserve(used_.codes + count * kMostPerCode);
@@ -56,6 +67,8 @@ bool SplitLinesWriter::add(const Lines& lines, PageNumber page_count) {
     uint8_t* words = words_.data() + used_.words;
     const uint8_t *from = lines.words.data(), *const end = from + lines.words.size();
     const uint8_t* const name_of = name_of_kind_.data();
+    Seen* const all_seen = seen_.data();
+    const uint16_t moment = moment_;
     LineNumber next = used_.after_last_partial, highest = 0;
     for (const LineHead& head : lines.heads) {
       const LineNumber line = head.line;
@@ -68,6 +81,12 @@ bool SplitLinesWriter::add(const Lines& lines, PageNumber page_count) {
         continue;
       }
       const size_t size = kWordSize * std::popcount(mask);
+      Seen& seen = all_seen[line * 0x9e3779b1U >> (32 - kSeenBits)];
+      if (seen.line == line && seen.moment == moment && mask != 0 && (mask & ~seen.words) == 0) [[unlikely]] {
+        from += size;
+        continue;
+      }
+      seen = {line, static_cast<uint16_t>(mask), moment};
       isa.copy_line(std::exchange(from, from + size), std::exchange(words, words + size));
       const uint32_t code = line ^ std::exchange(next, line + 1);
       const uint32_t code_size = static_cast<uint32_t>(std::bit_width(uint64_t{code} << 7 | 0x7f)) / 8;

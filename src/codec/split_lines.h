@@ -27,7 +27,8 @@ class SplitLinesWriter {
   // False if they are malformed or past the image, after which only clear may follow. A line's worth may be
   // read after the words.
   bool add(const Lines& lines, PageNumber page_count);
-  LineCounts counts() const { return {used_.partial, used_.full}; }
+  // Lines that are added later may have changed again. Returns how many there are in all.
+  LineCounts end_moment();
   void write(bool compresses, Bytes& out);  // as one stream
 
  private:
@@ -37,12 +38,23 @@ class SplitLinesWriter {
     LineNumber after_last_partial = 0;
   };
 
+  // A line that lost its tag in the guest is in its log twice, mostly with no other words.
+  struct Seen {
+    LineNumber line;
+    uint16_t words;
+    uint16_t moment;
+  };
+  static constexpr int kSeenBits = 11;
+
   uint8_t* introduce(uint32_t kind, uint8_t* codes);
   void write_full_numbers();
 
   const Simd simd_;
   Used used_;
   PaddedBytes names_, codes_, words_;
+  std::vector<Seen> seen_;  // by a hash of the line
+  uint16_t moment_ = 1;
+  bool has_seen_ = false;  // any in this moment
   Bytes name_of_kind_;
   std::vector<uint32_t> named_kinds_;
   std::vector<LineNumber> full_numbers_;  // only grows

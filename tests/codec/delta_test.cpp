@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "codec/bits.h"
 #include "tests/codec/samples.h"
 
 namespace ccr::codec {
@@ -142,21 +141,6 @@ TEST_F(Delta, SweepsComeWithoutTheirOldPagesUntilOneIsAShift) {
   shift();
   EXPECT_LT(shift(), 12 * 100);
   EXPECT_GT(sweeps_until_trusted(), 3 * at_first);
-}
-
-TEST_F(Delta, ASweepEndsAtAPageThatIsOnlyPartlyNew) {
-  const Bytes before = noise(random, kPageSize), after = noise(random, kPageSize);
-  for (const size_t new_bytes : {size_t{1}, kPageSize / 32, kPageSize}) {
-    Bytes last = before;
-    std::copy_n(after.begin(), new_bytes, last.begin());
-    writer = {buffer, best_simd()};
-    for (PageNumber page = 0; page < 5; ++page)
-      writer.page(page, before.data(), after.data(), Sweeps::kWhole);
-    const size_t start = writer.size();
-    writer.page(5, before.data(), last.data(), Sweeps::kWhole);
-    EXPECT_EQ(load<RawHeader>(&buffer[start]).kind,
-              new_bytes == kPageSize ? RawKind::kWhole : RawKind::kPatch);
-  }
 }
 
 TEST_F(Delta, AnOldHostGetsNoFields) {

@@ -2,8 +2,11 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "base/file.h"
 #include "base/wire.h"
+#include "codec/stream.h"
 #include "tests/codec/samples.h"
 
 namespace ccr::codec {
@@ -144,6 +147,20 @@ TEST_F(LinesTest, SplitLinesKeepTheirPlaceAmongOtherChanges) {
   }
 }
 
+TEST_F(LinesTest, ASplitLineThatWasLoggedTwiceGoesOnceInEachDelta) {
+  for (int round = 0; round < 70'000; ++round) {  // so that the count of moments wraps
+    store_at_random(0);
+    const LineNumber line = round % 0xffff == 0 ? 3 : 4;
+    ++*save(line);
+    ++*save(line);
+    Bytes delta(DeltaWriter::kMaxChangeSize);
+    DeltaWriter writer(delta, this_cpus_simd());
+    writer.logged_lines(lines, before.data(), primary.data());
+    const Bytes encoded = encode(ByteView(delta).first(writer.size()), Form::kSplit).value();
+    ASSERT_EQ(decoder.decode(encoded, kPages).value().size(), 1) << "round " << round;
+  }
+}
+
 TEST_F(LinesTest, SplitLinesReachEveryPartOfALargeImage) {
   constexpr PageNumber kMostPages = UINT32_MAX / kLinesPerPage + 1;
   for (int round = 0; round < 500; ++round) {
@@ -154,6 +171,10 @@ TEST_F(LinesTest, SplitLinesReachEveryPartOfALargeImage) {
           static_cast<LineNumber>(random() % 2 == 0 ? random() >> random() % 64 : UINT32_MAX - random() % 2),
           static_cast<uint16_t>(round % 2 == 0 ? 0xffff : 1 << random() % 16)};
       append(record, noise(random, round % 2 == 0 ? kLineSize : kWordSize));
+    }
+    std::set<LineNumber> distinct;
+    for (LineHead& head : heads) {
+      while (round % 2 != 0 && !distinct.insert(+head.line).second) head.line = random();
     }
     for (const LineHead& head : heads) Writer(record).fixed(head);
     record.push_back(heads.size());
@@ -198,7 +219,7 @@ TEST_F(LinesTest, TheSampleStillDecodes) {
 TEST_F(LinesTest, TheMostThatTheEncoderTakesDecodes) {
   for (size_t line = 0; line < kMaxFlatDeltaSize / 10; ++line) {
     save(line % 2 * kLinesPerPage);
-    ++before.back();
+    ++before[before.size() - 1 - line / 2 % 2 * kWordSize];  // so that none repeats the last
   }
   EXPECT_FALSE(encode(raw(), Form::kFlat));
   lines.resize(lines.size() * 99 / 100);
