@@ -46,7 +46,7 @@ Result<bool> Mirror::apply(const protocol::Entry& entry) {
                                                              : decoder_.decode(entry.pages(), page_count));
     cursor_ = Cursor{entry.position.index, entry.body, changes};
   }
-  const Result<bool> is_done = apply_changes(*cursor_, digest_.lock().get());
+  Result<bool> is_done = apply_changes(*cursor_, digest_.lock().get());
   _mm_sfence();
   if (is_done != true) return is_done;
   cursor_.reset();
