@@ -51,6 +51,11 @@ void AddressServer::look(Time now) {
 }
 
 void AddressServer::reserve(const edge::Device& device) {
+  if (!intake_) {
+    Result<std::unique_ptr<net::Loop>> sockets = net::Loop::create();
+    if (!sockets) return void(problem_ = failure_ = sockets.error().message);
+    intake_.emplace(loop_, std::move(*sockets));
+  }
   is_reserving_ = true;
   services_.workers.start([this, mailbox = loop_.mailbox(), device, address = *address_] {
     mailbox.post([this, index = device.index, made = edge::Reservation::make(device, address)]() mutable {
@@ -64,7 +69,7 @@ void AddressServer::reserve(const edge::Device& device) {
   });
 }
 
-bool AddressServer::read(protocol::Node& node, Time now) {
+size_t AddressServer::read(protocol::Node& node, Time now) {
   if (now >= next_look_) look(now);
   if (problem_.empty()) sound_at_ = now;
   protocol::Primary* primary = node.primary();
@@ -76,11 +81,12 @@ bool AddressServer::read(protocol::Node& node, Time now) {
       note_("giving way, since it cannot serve its address: " + problem_);
     }
   }
-  if (!edge_) return false;
+  if (!edge_) return 0;
   const uint64_t before = stream_->input_end();
+  intake_->read(gap(), now);
   edge_->tick(now);
   stream_due_ = stream_->serve(now);
-  return stream_->input_end() != before;
+  return stream_->input_end() - before;
 }
 
 bool AddressServer::awaits_restart(const protocol::Node& node) const {
@@ -100,7 +106,8 @@ void AddressServer::lead(protocol::Node& node, protocol::Primary& primary) {
     record_ = &node.record();
     stream_ = std::make_shared<AddressStream>(static_cast<AddressEnvironment&>(*this), *record_, inherited);
     stream_id_ = id;
-    edge_.emplace(loop_, *std::exchange(reservation_, std::nullopt), inherited.connections, *stream_);
+    edge_.emplace(loop_, *std::exchange(reservation_, std::nullopt), inherited.connections, *stream_,
+                  std::bind_front(&net::SocketSet::watch, &intake_->sockets()));
     edge_->service().set_most_connections(most_connections());
     stream_->use(edge_->service());
   }
@@ -117,6 +124,7 @@ Time AddressServer::write(protocol::Node& node, Time now) {
   if (primary != nullptr) edge_->set_lease(primary->lease_end());
   if (!is_started_ && stream_->may_start()) start(now);
   Time due = edge_->tick(now);
+  due = std::min(due, intake_->settle(gap(), now));
   for (const protocol::tcp::Tuple& peer : edge_->service().take_rollbacks())
     note_(fmt::format("reset the client at {}, which has seen output that this copy lacks",
                       peer.peer.text(peer.peer_port)));

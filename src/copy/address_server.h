@@ -3,6 +3,7 @@
 // calls write, in that order.
 #pragma once
 
+#include "copy/address_intake.h"
 #include "copy/services.h"
 #include "edge/edge.h"
 #include "protocol/node.h"
@@ -15,7 +16,8 @@ class AddressServer final : private protocol::AddressEnvironment {
 
   AddressServer(Services& services, net::Loop& loop, const protocol::Spec& spec, Note note);
 
-  bool read(protocol::Node& node, Time now);  // returns whether there is new input
+  void set_gap(Duration gap) { gap_ = gap; }    // as in pacing::Rhythm
+  size_t read(protocol::Node& node, Time now);  // returns how much new input there is
   Time write(protocol::Node& node, Time now);
   // Before the node hears that its guest has stopped. The sockets stay if that is to restart here (R10).
   void end_term(bool may_restart);
@@ -31,6 +33,7 @@ class AddressServer final : private protocol::AddressEnvironment {
   void lead(protocol::Node& node, protocol::Primary& primary);
   void start(Time now);
   void stop();
+  Duration gap() const { return stream_->unreleased_bytes() == 0 ? 0ns : gap_; }
   bool awaits_restart(const protocol::Node& node) const;
 
   void resolve(ConnectionId dial, const std::string& destination) override;
@@ -50,6 +53,8 @@ class AddressServer final : private protocol::AddressEnvironment {
   Time next_look_{};
   Time sound_at_ = Clock::now();  // when it last had no problem
 
+  std::optional<AddressIntake> intake_;  // from the first reservation on
+  Duration gap_{};
   std::shared_ptr<protocol::AddressStream> stream_;  // only a resolver's answer has another, weak pointer
   std::optional<edge::Edge> edge_;
   protocol::Term term_ = 0;  // of those two

@@ -75,6 +75,12 @@ bool GuestDriver::push(const Event& event) {
   return had_room;
 }
 
+// A SharedLink notices a surge in gateways' input, but this comes over no link.
+void GuestDriver::on_own_input(size_t bytes, Time now) {
+  metronome_.on_own_input(now);
+  if (own_input_.add(bytes, now)) note_surge_until(own_input_.end());
+}
+
 void GuestDriver::take_piece(const OpenEpoch::Piece& piece, codec::Effort effort, protocol::Primary& primary,
                              Time now) {
   const channel::Chunk& chunk = piece.chunk;
@@ -158,6 +164,7 @@ Time GuestDriver::settle(protocol::Primary& primary, Time now) {
     const Duration held = now - held_since_.front().second;
     holds_.add(held, now);
     metronome_.on_release(held);
+    if (!pacing.fixed) rhythm_.on_release(held);
     if (!pacing.fixed) standing_queue_.on_release(held - standbys_lag(primary, held_since_, now), now);
   }
   rework_.on_released(primary.released(), now);

@@ -13,6 +13,7 @@
 #include "image/digest.h"
 #include "pacing/metronome.h"
 #include "pacing/pacer.h"
+#include "pacing/rhythm.h"
 #include "pacing/standing_queue.h"
 #include "pacing/throttle.h"
 #include "pacing/urgency.h"
@@ -35,8 +36,8 @@ class GuestDriver {
   std::optional<protocol::Cadence> on_input(protocol::GatewayId id, const protocol::Input& input, Time now) {
     return input.events.empty() ? std::nullopt : metronome_.on_batch(id, now);
   }
-  void on_own_input(Time now) { metronome_.on_own_input(now); }
-  void flush_input() { guest_->flush(); }
+  void on_own_input(size_t bytes, Time now);  // from the workload's address
+  Duration read_gap() const { return rhythm_.gap(metronome_.period()); }
   bool affords_polling() const { return metronome_.affords_polling(); }
   void set_polling(net::Polling polling) { polling_ = polling; }
   int boost(Time now) const;  // of the guest, and of the thread that feeds it
@@ -92,6 +93,8 @@ class GuestDriver {
   net::Timer log_timer_;
 
   pacing::Metronome metronome_;
+  pacing::Rhythm rhythm_;
+  pacing::SurgeMeter own_input_;
   CpuWait cpu_wait_;
   net::Polling polling_ = net::Polling::kNo;
   pacing::Pacer pacer_;

@@ -103,7 +103,9 @@ void PrimaryDriver::reset_clients() {
 }
 
 void PrimaryDriver::read_address(Time now) {
-  if (address_->read(*node_, now) && driver_) driver_->on_own_input(now);
+  if (driver_) address_->set_gap(driver_->read_gap());
+  if (const size_t bytes = address_->read(*node_, now); bytes > 0 && driver_)
+    driver_->on_own_input(bytes, now);
   if (const protocol::AddressStream* stream = address_->stream())
     tenure_.waits.on_own_input(address_->stream_id(), stream->input_end(), now);
 }

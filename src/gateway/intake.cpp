@@ -17,15 +17,8 @@ constexpr int kTicksToFindThin = 4;  // a sender that has lost its core leaves o
 
 // Multiples of the golden ratio spread any run of ports evenly.
 Intake::Intake(net::Loop& loop, std::unique_ptr<net::Loop> sockets, uint16_t port)
-    : loop_(loop), sockets_(std::move(sockets)), phase_(std::fmod(port * std::numbers::phi, 1.0)) {
+    : loop_(loop), sockets_(loop, std::move(sockets)), phase_(std::fmod(port * std::numbers::phi, 1.0)) {
   await_request();
-}
-
-net::Watch Intake::watch(int fd, uint32_t events, std::function<void(uint32_t)> callback) {
-  return sockets_->watch(fd, events, [this, callback = std::move(callback)](uint32_t ready) {
-    ++events_;
-    callback(ready);
-  });
 }
 
 void Intake::on_cadence(protocol::PeerId primary, const protocol::Cadence& cadence, Time now) {
@@ -35,15 +28,9 @@ void Intake::on_cadence(protocol::PeerId primary, const protocol::Cadence& caden
   clock_offsets_[cadences_++ % clock_offsets_.size()] = offset;
 }
 
-size_t Intake::poll() {
-  events_ = 0;
-  for (size_t full = 0; events_ == full; full += net::Loop::kEventsPerWait) sockets_->run_once(Time::min());
-  return events_;
-}
-
 void Intake::await_request() {
   tick_ = {};
-  readable_ = loop_.watch(sockets_->fd(), EPOLLIN, [this](uint32_t) { on_readable(); });
+  readable_ = sockets_.watch_all([this](uint32_t) { on_readable(); });
 }
 
 void Intake::on_readable() {
@@ -51,9 +38,9 @@ void Intake::on_readable() {
     counting_since_ = loop_.woke_at();
     counted_events_ = 0;
   }
-  counted_events_ += poll();
+  counted_events_ += sockets_.poll();
   if (counted_events_ <= kThickAbove || !wants_tick()) return;
-  readable_ = {};  // even a watch for no events would cost every request a call in the kernel
+  readable_ = {};
   await_tick();
 }
 
@@ -72,7 +59,7 @@ void Intake::on_replies() {
 void Intake::on_tick() { reading_.at_tick(period_, loop_.woke_at()) ? take_batch() : await_tick(); }
 
 void Intake::take_batch() {
-  counted_events_ += poll();
+  counted_events_ += sockets_.poll();
   const Duration counted_for = loop_.woke_at() - counting_since_;
   if (counted_for < std::max(kCountingTime, kTicksToFindThin * period_)) return await_tick();
   counting_since_ = loop_.woke_at();

@@ -7,7 +7,7 @@
 
 #include <array>
 
-#include "net/loop.h"
+#include "net/socket_set.h"
 #include "pacing/polling.h"
 #include "pacing/reading.h"
 #include "protocol/messages.h"
@@ -19,7 +19,9 @@ class Intake {
   // `sockets` is a loop for this alone, which `loop` then drives.
   Intake(net::Loop& loop, std::unique_ptr<net::Loop> sockets, uint16_t port);
 
-  [[nodiscard]] net::Watch watch(int fd, uint32_t events, std::function<void(uint32_t)> callback);
+  [[nodiscard]] net::Watch watch(int fd, uint32_t events, std::function<void(uint32_t)> callback) {
+    return sockets_.watch(fd, events, std::move(callback));
+  }
 
   void on_cadence(protocol::PeerId primary, const protocol::Cadence& cadence, Time now);
   void on_replies();  // before they are written
@@ -29,7 +31,6 @@ class Intake {
 
  private:
   bool wants_tick() const { return period_ > 0ns || !polls_; }
-  size_t poll();
   void await_request();
   void on_readable();
   void await_tick();
@@ -37,7 +38,7 @@ class Intake {
   void take_batch();
 
   net::Loop& loop_;
-  const std::unique_ptr<net::Loop> sockets_;
+  net::SocketSet sockets_;
   const double phase_;  // a part of the period, so that neighbours take turns at the link and the disk
   Duration period_ = 1ms;
   bool polls_ = false;
@@ -49,7 +50,6 @@ class Intake {
   net::Watch readable_;  // while it does not tick
   net::Timer tick_;
   pacing::Reading reading_;
-  size_t events_ = 0;
   Time counting_since_{};
   size_t counted_events_ = 0;
 };

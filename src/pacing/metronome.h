@@ -39,6 +39,7 @@ class Metronome {
   // Fits epochs to the tick. If a gateway's batch is about to come, returns until when the open one waits.
   std::optional<Time> pace(Pacing& pacing, bool polls, Time now);
   std::optional<Time> awaited_until(Time now) const;
+  Duration period() const;  // 0 while there is no tick
   bool affords_polling() const;
   bool has_far_replicas() const;
 
@@ -49,8 +50,6 @@ class Metronome {
     Time told{};
     Duration told_period{};
   };
-
-  Duration period() const;
 
   Duration spacing_{};  // of epochs, at the least
   bool polls_ = false;

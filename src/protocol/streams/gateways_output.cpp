@@ -40,6 +40,8 @@ std::vector<StreamUpdate> Gateways::take_updates(ByteView output, uint64_t event
     CCR_CHECK(!fed_.empty());
     on_consumed(fed_.front());
   }
+  // An address has all of the output, so its buffer becomes the update's. A gateway's share is not known yet.
+  if (address_id_ != 0) gateways_.at(address_id_).output.reserve(output.size());
   while (const std::optional<Event> event = take_event(output)) {
     if (const std::optional<GatewayId> id = gateway_of(event->connection)) {
       Gateway& gateway = gateways_.at(*id);
@@ -64,7 +66,8 @@ std::vector<StreamUpdate> Gateways::take_updates(ByteView output, uint64_t event
         stream != streams_.live().end() && stream->second.output.begin() < gateway.output_confirmed;
     if (!std::exchange(gateway.changed, false) && gateway.output.empty() && !confirms) continue;
     updates.push_back({id, gateway.slot, gateway.consumed, gateway.output_confirmed,
-                       gateway.retirement == Gateway::Retirement::kConsumed, Blob::copy_of(gateway.output)});
+                       gateway.retirement == Gateway::Retirement::kConsumed,
+                       id == address_id_ ? Blob(std::move(gateway.output)) : Blob::copy_of(gateway.output)});
     gateway.output.clear();
   }
   std::erase_if(gateways_,
