@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "base/core_seeker.h"
 #include "base/shortage.h"
 #include "channel/changed_pages.h"
 #include "channel/child.h"
@@ -88,7 +87,6 @@ struct GuestProcess::State {
   std::unique_ptr<Child> child;
   Shared& shared;
   Watchdog watchdog;
-  CoreSeeker seeker{child->pid()};
   bool parked;
   std::optional<bool> is_sound;  // once its memory is checked
   uint32_t wanted_mode = 0;
@@ -318,7 +316,6 @@ std::optional<Crash> GuestProcess::check(Time now) {
   if (!state.killed) {
     state.crash = state.watchdog.check(now, ready() && !state.parked);
     state.killed = state.crash.has_value();
-    if (!state.killed) state.seeker.step(now);
   }
   return state.crash;
 }

@@ -6,6 +6,7 @@
 #include "base/file.h"
 #include "base/hash.h"
 #include "base/memory_limit.h"
+#include "base/surge.h"
 #include "copy/standby_driver.h"
 #include "notary/roster.h"
 
@@ -163,7 +164,10 @@ std::optional<std::string> Copy::run() {
     if (const GuestDriver* running = driver())
       return {{due, running->affords_polling() ? net::Polling::kWithGuest : net::Polling::kNo,
                running->boost(loop_.woke_at())}};
-    return {{due, is_busy_replica() ? net::Polling::kYes : net::Polling::kNo}};
+    // An address is read only as fast as its replicas answer, so they keep up with its primary's boost.
+    const bool is_urgent = spec_.has_address() && is_surge_or_its_drain(loop_.woke_at());
+    return {{due, is_busy_replica() ? net::Polling::kYes : net::Polling::kNo,
+             is_urgent ? pacing::kMostBoost : 0}};
   });
   if (leader_ && node_ && node_->is_deleted()) leader_->reset_clients();
   return discarded_.empty() ? std::nullopt : std::optional(discarded_);

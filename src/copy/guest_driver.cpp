@@ -181,7 +181,11 @@ Time GuestDriver::settle(protocol::Primary& primary, Time now) {
   return guest_->arm(primary.has_room()) ? batch_due.value_or(Time::max()) : now;
 }
 
-int GuestDriver::boost(Time now) const { return is_surge_or_its_drain(now) ? urgency_.boost(now) : 0; }
+// An address's backlog stands in its sockets, where Urgency cannot see it, and no gateway needs the cores.
+int GuestDriver::boost(Time now) const {
+  if (!is_surge_or_its_drain(now)) return 0;
+  return spec_.has_address() ? pacing::kMostBoost : urgency_.boost(now);
+}
 
 // A replica that is late in a surge on short cores most likely waits for one. Neither to set it aside nor to
 // stop the guest for it would bring a reply sooner.
