@@ -6,6 +6,7 @@
 #include "cli/detach.h"
 #include "cli/flags.h"
 #include "cli/queries.h"
+#include "cli/recover.h"
 #include "gateway/gateway.h"
 #include "host/host.h"
 
@@ -134,6 +135,7 @@ class HostCommand : public DaemonCommand {
     options_.on_started = on_started();
     options_.version = CCR_VERSION;
     options_.answer_query = std::bind_front(answer_reader, std::cref(cluster));
+    options_.recover = std::bind_front(recover_unaided, cluster);
     return host::run(options_, *cluster.directory, cluster.security, cluster.stop);
   }
 

@@ -157,9 +157,11 @@ Result<> bring_up(const Cluster& cluster, const Spec& spec, bool is_restored) {
   if (status.report.ended && !is_restored)
     return fail("{} has ended already: {}", spec.name,
                 status.report.reason.substr(0, status.report.reason.find(';')));
-  if (status.report.ended) note("warning: " + status.report.reason);
-  say("{} is protected on {}: primary {}, standby {}, witness {}", spec.name, describe_ports(spec),
-      status.record.primary.host, status.report.standby, status.report.witness);
+  const bool lacks_disks = status.report.reason.ends_with(protocol::kNoThirdDiskReason);
+  if (status.report.ended || lacks_disks) note("warning: " + status.report.reason);
+  say("{} is {} on {}: primary {}, standby {}, witness {}", spec.name,
+      lacks_disks ? "replicated" : "protected", describe_ports(spec), status.record.primary.host,
+      status.report.standby, status.report.witness);
   return {};
 }
 

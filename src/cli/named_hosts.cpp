@@ -2,6 +2,7 @@
 
 #include "cli/await.h"
 #include "cli/chooser.h"
+#include "cli/terminal.h"
 #include "control/ranking.h"
 
 namespace ccr::cli {
@@ -36,7 +37,11 @@ Result<WorkloadStatus> await_named_hosts(const Cluster& cluster, const WorkloadS
     const directory::HostInfo named = CCR_TRY(hosts_with_room(hosts, spec, *role, {})).front();
     if (named.resyncs == 0 && ++requests > kMaxRequests)
       return fail("{} did not take a copy of {}; `ccr events {}` says why", named.name, spec.name, spec.name);
-    std::ignore = cluster.host(now.record.primary.address).replace(spec.id, *role, named.name);
+    const Result<> asked = cluster.host(now.record.primary.address).replace(spec.id, *role, named.name);
+    if (!asked && asked.error().message.ends_with(protocol::kSharesADiskRefusal)) {
+      note(fmt::format("warning: its {} is elsewhere, since {}", name_of(*role), asked.error().message));
+      return true;
+    }
     next_request = Clock::now() + kRequestInterval;
     return false;
   });

@@ -1,4 +1,6 @@
 // `ccr recover`: carries out what rivals.h and recovery.h make of the evidence.
+#include "cli/recover.h"
+
 #include "base/hash.h"
 #include "base/units.h"
 #include "cli/await.h"
@@ -160,6 +162,13 @@ class RecoverCommand : public ClusterCommand {
     return {};
   }
 
+  Result<> run_unaided(const Cluster& cluster, const protocol::Spec& spec) {
+    name_ = id_text(spec);
+    is_unaided_ = true;
+    std::set<protocol::WorkloadId> changed;
+    return run_round(cluster, changed, true);
+  }
+
  private:
   Result<> run_on(const Cluster& cluster) override {
     CCR_TRY(check_secret(cluster));
@@ -261,6 +270,10 @@ class RecoverCommand : public ClusterCommand {
       }
       return {};
     }
+    const bool is_routine = plan.kind == Recovery::Kind::kSafe && found.evidence.stored == plan.parent &&
+                            plan.parent.has_notaries() && plan.parent.halted.empty() &&
+                            !plan.parent.is_suspended() && beaten.empty();
+    if (is_unaided_ && !is_routine) return fail("that takes `ccr recover {}`", name);
     if (plan.kind == Recovery::Kind::kForced && all_ &&
         found.evidence.is_running(plan.parent, control::State::kUnprotected))
       return fail("{}; it still serves, so --force resets its clients only if you name it", plan.doubt);
@@ -327,12 +340,18 @@ class RecoverCommand : public ClusterCommand {
   bool cancel_timer_ = false;
   bool dry_run_ = false;
   bool yes_ = false;
+  bool is_unaided_ = false;
 
   mutable std::mutex mutex_;
   mutable std::map<protocol::WorkloadId, directory::Outlook> outlooks_;
 };
 
 }  // namespace
+
+Result<> recover_unaided(Cluster cluster, const protocol::Spec& spec, const std::stop_token& stop) {
+  cluster.stop = stop;
+  return RecoverCommand().run_unaided(cluster, spec);
+}
 
 std::unique_ptr<Command> recover_command() { return std::make_unique<RecoverCommand>(); }
 

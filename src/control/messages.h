@@ -138,9 +138,11 @@ struct PrimaryReport {
   uint64_t heap_used_bytes = 0;     // 0 if the guest does not say
   uint64_t failed_allocations = 0;  // since its process started
 
-  // All that a command or a move can wait for, since long epochs may come and go for ever.
+  // All that a command or a move can wait for, since long epochs may come and go for ever, and disks be too
+  // few.
   bool is_protected_but_for_epochs() const {
-    return state == State::kProtected || (ended && in_sync) || reason.starts_with(protocol::kLongEpochReason);
+    return state == State::kProtected || (ended && in_sync) ||
+           reason.starts_with(protocol::kLongEpochReason) || reason.ends_with(protocol::kNoThirdDiskReason);
   }
 };
 

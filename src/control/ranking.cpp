@@ -44,7 +44,8 @@ uint64_t room_taken(const HostInfo& host, const Need& need) {
   const bool on_disk = need.role == Role::kWitness;
   uint64_t used = on_disk ? host.disk_used : host.memory_used;
   if (need.role == Role::kStandby && host.rack == need.spec.rack) used -= std::min(used, host.memory_lent);
-  if (need.evicts && host.standbys > 0) return 0;  // only the host knows how much they hold
+  // Only the host knows how much its standbys hold, and what else gives way to a restore.
+  if (need.evicts && (host.standbys > 0 || host.name == need.last_host.host)) return 0;
   if (need.role == Role::kPrimary && !need.source_progress) return used;
   uint64_t freed = 0;
   for (const directory::Spare& spare : host.spares) {
@@ -196,6 +197,7 @@ const std::string& preferred_host(const protocol::Spec& spec, Role role) {
 Drawbacks drawbacks(const HostInfo& host, const Need& need) {
   const Role role = eventual_role(need);
   return {.starves_primaries = role == Role::kPrimary && host.short_of_cpu,
+          .cannot_log = need.role == Role::kStandby && host.cannot_log,
           .unnamed = host.name != preferred_host(need.spec, role),
           .stands_in = !host.has_role(role),
           .in_other_rack = !need.spec.rack.empty() && host.rack != need.spec.rack &&

@@ -35,7 +35,8 @@ struct Need {
 // What counts against a host, whatever its load. Less is better.
 struct Drawbacks {
   bool starves_primaries = false;
-  bool unnamed = false;  // the workload does not ask for this host
+  bool cannot_log = false;  // for a standby
+  bool unnamed = false;     // the workload does not ask for this host
   bool stands_in = false;
   bool in_other_rack = false;
 

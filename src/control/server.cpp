@@ -1,5 +1,8 @@
 #include "control/server.h"
 
+#include <map>
+#include <mutex>
+
 #include "base/hash.h"
 #include "base/json.h"
 #include "base/stop.h"
@@ -43,11 +46,31 @@ class Pulse {
   Result<std::jthread> thread_;
 };
 
+// One of many who bring a host the same program sends it. The others then find it there.
+std::shared_ptr<std::timed_mutex> turn_to_send(const Handler& handler, const std::string& hash) {
+  static auto* const mutex = new std::mutex;  // a request may go on while the process exits
+  static auto* const turns =
+      new std::map<std::pair<const Handler*, std::string>, std::weak_ptr<std::timed_mutex>>;
+  const std::lock_guard lock(*mutex);
+  std::erase_if(*turns, [](const auto& one) { return one.second.expired(); });
+  std::weak_ptr<std::timed_mutex>& known = (*turns)[{&handler, hash}];
+  std::shared_ptr<std::timed_mutex> turn = known.lock();
+  if (!turn) known = turn = std::make_shared<std::timed_mutex>();
+  return turn;
+}
+
 // A bundle of files is kept like a program that no workload runs.
 Result<> fetch_program(net::BlockingLink& link, Handler& handler, const std::string& hash,
                        bool is_files = false) {
   if (!is_sha256_hex(hash)) return fail("the program's hash is malformed");
   if (handler.has_program(hash)) return {};
+  const std::shared_ptr<std::timed_mutex> turn = turn_to_send(handler, hash);
+  std::unique_lock lock(*turn, std::try_to_lock);
+  if (!lock) {
+    while (!lock.try_lock_until(std::chrono::system_clock::now() + kPulseInterval))
+      CCR_TRY(link.send_json({{"working", true}}));
+    if (handler.has_program(hash)) return {};
+  }
   CCR_TRY(link.send_json({{"send_program", true}, {"files", is_files}}));
   const Bytes program = CCR_TRY(link.receive_large(kMaxProgramSize));
   if (sha256_hex(program) != hash) return fail("the program does not match its hash");
@@ -58,9 +81,9 @@ Result<> fetch_program(net::BlockingLink& link, Handler& handler, const std::str
 
 Result<> give_program(net::BlockingLink& link, Handler& handler, const std::string& hash) {
   if (!is_sha256_hex(hash)) return fail("the program's hash is malformed");
-  const Bytes program = CCR_TRY(handler.program(hash));
+  const Blob program = CCR_TRY(handler.program(hash));
   CCR_TRY(link.send_json({{"take_program", true}}));
-  return link.send_large(program);
+  return link.send_large(program.view());
 }
 
 Result<> give_guest_file(net::BlockingLink& link, Handler& handler, protocol::WorkloadId workload,
@@ -74,6 +97,8 @@ Result<> give_guest_file(net::BlockingLink& link, Handler& handler, protocol::Wo
 }
 
 Result<> admit(net::BlockingLink& link, Handler& handler, const Admission& admission) {
+  const bool is_repair = admission.source || admission.member.role != protocol::Role::kPrimary;
+  if (is_repair) CCR_TRY(handler.check_disk());
   CCR_TRY(fetch_program(link, handler, admission.spec.program_hash));
   if (!admission.files_hash.empty()) CCR_TRY(fetch_program(link, handler, admission.files_hash, true));
   const Pulse pulse(link);

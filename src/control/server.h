@@ -22,7 +22,8 @@ class Handler {
   // `hash` is 64 hex digits, and has been checked against the program.
   virtual bool has_program(const std::string& hash) = 0;
   virtual Result<> store_program(const std::string& hash, ByteView program) = 0;
-  virtual Result<Bytes> program(const std::string& hash) = 0;  // for a host whose own is bad
+  virtual Result<Blob> program(const std::string& hash) = 0;  // for a host whose own is bad
+  virtual Result<> check_disk() { return {}; }  // fails soon if it has stalled, where the others would block
   // The program is stored by now. `caller_gone` does not block, and lasts for the call.
   virtual Result<> admit(const Admission& admission, const std::function<bool()>& caller_gone) = 0;
 

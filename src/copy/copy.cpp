@@ -5,7 +5,6 @@
 
 #include "base/file.h"
 #include "base/hash.h"
-#include "base/memory_limit.h"
 #include "base/surge.h"
 #include "copy/standby_driver.h"
 #include "notary/roster.h"
@@ -34,17 +33,9 @@ Copy::Copy(Services& services, protocol::Spec spec, const protocol::Member& memb
                 node_->on_link_lost(peer, lane, loss, Clock::now());
               }},
              &services.prober),
-      spill_(services.disk, [this] { return spare_memory(); }) {}
+      spill_(services.disk, services.memory, 2 * spec_.image_bytes + kGiB) {}  // what a sound epoch needs
 
 Copy::~Copy() = default;
-
-// Half of what no image has claimed, and no more than a sound epoch needs.
-uint64_t Copy::spare_memory() const {
-  constexpr uint64_t kForTheHost = 64 * kMiB;  // a cgroup's limit covers its buffers too
-  const uint64_t capacity =
-      std::min(services_.memory.capacity(), std::max(memory_limit(), kForTheHost) - kForTheHost);
-  return std::min((capacity - std::min(capacity, services_.memory.used())) / 2, 2 * spec_.image_bytes + kGiB);
-}
 
 void Copy::make_node(std::optional<protocol::Record> known, int64_t revision) {
   if (!known) known = protocol::Record{.spec = spec_, .version = 0, .term = 0};

@@ -73,7 +73,6 @@ class Copy final : private protocol::Environment {
   Driver::Parts parts();
   void use_disk(std::shared_ptr<witness::Store> store, bool to_fill);
   void use_memory(std::shared_ptr<image::Image> image);
-  uint64_t spare_memory() const;
   Time step(Time now, Time earliest);
   bool is_busy_replica() const { return follower_ && follower_->is_busy(); }
   void look_at_disks(Time now);

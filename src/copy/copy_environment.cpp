@@ -75,7 +75,8 @@ void Copy::place(const protocol::HostWish& wish) {
        candidate]() -> Result<protocol::Member> {
         control::Need refined = need;
         if (candidate) await_old_image(services, *candidate, refined);
-        const Bytes program = CCR_TRY(services.keeper.load_program(need.spec));
+        const Blob held = CCR_TRY(services.keeper.program_to_send(need.spec));
+        const ByteView program = held.view();
         const std::stop_token stop = services.workers.stop_token();
         if (here) {
           return control::place_beside(self, services.security,

@@ -8,9 +8,29 @@
 namespace ccr::copy {
 namespace {
 
+uint64_t beyond(uint64_t bytes, uint64_t limit) { return bytes - std::min(bytes, limit); }
+
+// A cgroup's limit covers the host's other buffers too.
+uint64_t within_cgroup(uint64_t bytes) { return std::min(bytes, beyond(memory_limit(), 64 * kMiB)); }
+
 uint64_t available_memory() { return std::min(::sysconf(_SC_PHYS_PAGES) * kPageSize, memory_limit()); }
 
 }  // namespace
+
+MemoryBudget::Booking::Booking(std::shared_ptr<std::atomic<uint64_t>> total, uint64_t bytes)
+    : total_(std::move(total)), bytes_(bytes) {
+  *total_ += bytes;
+}
+
+MemoryBudget::Booking& MemoryBudget::Booking::operator=(Booking other) noexcept {
+  std::swap(total_, other.total_);
+  std::swap(bytes_, other.bytes_);
+  return *this;
+}
+
+void MemoryBudget::Booking::shrink_to(uint64_t bytes) {
+  if (bytes < this->bytes()) *total_ -= std::exchange(bytes_, bytes) - bytes;
+}
 
 MemoryBudget::MemoryBudget(uint64_t capacity, bool overcommit)
     : capacity_(capacity != 0 ? capacity : available_memory()), overcommit_(overcommit) {}
@@ -60,8 +80,37 @@ Result<MemoryBudget::ImagePtr> MemoryBudget::overdraw_image(const protocol::Spec
   return image;
 }
 
+// Each takes half of what is left, so none waits for another, whose witness may have stalled.
+MemoryBudget::Booking MemoryBudget::book_buffers(uint64_t least, uint64_t most) {
+  const std::lock_guard lock(mutex_);
+  const uint64_t free = beyond(within_cgroup(capacity_ + kOwnBytes), images_locked() + *booked_ + *lent_);
+  return book(std::max(least, std::min(free / 2, most)));
+}
+
+bool MemoryBudget::lend(Booking& loan, uint64_t bytes, uint64_t most_in_all) {
+  if (bytes <= loan.bytes()) {
+    loan.shrink_to(bytes);
+    return true;
+  }
+  const std::lock_guard lock(mutex_);
+  const uint64_t free = beyond(within_cgroup(capacity_), images_locked() + beyond(*booked_, kOwnBytes));
+  if (*lent_ + bytes - loan.bytes() > std::min(free / 2, most_in_all)) return false;
+  loan = {lent_, bytes};
+  return true;
+}
+
+uint64_t MemoryBudget::largest_resident_bytes() {
+  const std::lock_guard lock(mutex_);
+  uint64_t largest = 0;
+  for (const Claim& claim : claims_) {
+    if (const ImagePtr image = claim.image.lock()) largest = std::max(largest, image->resident_bytes());
+  }
+  return largest;
+}
+
 uint64_t MemoryBudget::overdraft() {
-  return std::max(used() + (overcommit_ ? kBlockSize : 0), capacity_) - capacity_;
+  const std::lock_guard lock(mutex_);
+  return beyond(images_locked() + (overcommit_ ? kBlockSize : 0), capacity_);
 }
 
 uint64_t MemoryBudget::bytes_of(const ImagePtr& image) {
@@ -70,14 +119,20 @@ uint64_t MemoryBudget::bytes_of(const ImagePtr& image) {
   return claim == claims_.end() ? 0 : bytes_of(*claim);
 }
 
-bool MemoryBudget::has_room(uint64_t bytes) { return !overcommit_ || used() + bytes <= capacity_; }
+bool MemoryBudget::has_room(uint64_t bytes) {
+  if (!overcommit_) return true;
+  const std::lock_guard lock(mutex_);
+  return images_locked() + bytes <= capacity_;
+}
 
 uint64_t MemoryBudget::used() {
   const std::lock_guard lock(mutex_);
   return used_locked();
 }
 
-uint64_t MemoryBudget::used_locked() {
+uint64_t MemoryBudget::used_locked() { return images_locked() + beyond(*booked_ + *lent_, kOwnBytes); }
+
+uint64_t MemoryBudget::images_locked() {
   std::erase_if(claims_, [](const Claim& claim) { return claim.image.expired(); });
   uint64_t total = 0;
   for (const Claim& claim : claims_) total += bytes_of(claim);

@@ -13,6 +13,8 @@ constexpr Duration kWorkSlice = 200us;
 constexpr double kCoresShortAbove = 0.5;
 static_assert(2 * Batching::kMaxAge < protocol::kMaxApplyLag);
 
+Result<channel::ProgramInfo> inspect(const Blob& program) { return channel::inspect_program(program.view()); }
+
 }  // namespace
 
 MemoryStorage::MemoryStorage(Services& services, const protocol::Spec& spec,
@@ -96,8 +98,15 @@ Time MemoryStorage::work(Time now) {
   return program_check_.valid() && mirror_ ? now + kProgramPollInterval : Time::max();
 }
 
+// A child of fork copies up to half of the heap, and its parent may then fill the rest.
+void MemoryStorage::book_for_child() {
+  if (program_.may_fork && !services_.memory.overcommits())
+    for_child_ = services_.memory.book(spec_.heap_bytes / 2);
+}
+
 Result<> MemoryStorage::inspect_program() {
-  program_ = CCR_TRY(services_.keeper.load_program(spec_).and_then(channel::inspect_program));
+  program_ = CCR_TRY(services_.keeper.load_program(spec_).and_then(inspect));
+  book_for_child();
   return {};
 }
 
@@ -107,7 +116,7 @@ Result<bool> MemoryStorage::check_program() {
     program_check_ = checked.get_future();
     services_.workers.start(
         [&keeper = services_.keeper, spec = spec_, checked = std::move(checked)]() mutable {
-          checked.set_value(keeper.load_program(spec).and_then(channel::inspect_program));
+          checked.set_value(keeper.load_program(spec).and_then(inspect));
         });
   }
   if (program_check_.wait_for(0s) != std::future_status::ready) return false;
@@ -153,6 +162,7 @@ Result<std::unique_ptr<channel::GuestProcess>> MemoryStorage::resume_guest() {
     parked_ = CCR_TRY(channel::GuestProcess::park(guest_options()));
   }
   parked_->resume();
+  book_for_child();
   return std::move(parked_);
 }
 

@@ -57,6 +57,7 @@ class MemoryStorage final : public Storage {
   Duration lag() const;
   Time batch_due();
   Result<> apply_backlog(Time until);
+  void book_for_child();
   void keep_guest_parked(Time now);
   Result<bool> check_program();  // on another thread: false until that is done, and then true for one start
 
@@ -75,6 +76,8 @@ class MemoryStorage final : public Storage {
   Time next_parking_check_{};
   std::string parking_failure_;
   channel::ProgramInfo program_{.protects_after_fill = true};  // until it is known
+
+  MemoryBudget::Booking for_child_;
 
   protocol::Index digest_at_ = 0;
   std::shared_ptr<image::DigestScan> digest_;

@@ -82,10 +82,22 @@ Result<> send_restore(const std::stop_token& stop, net::BlockingLink link, witne
   return sender.end(here ? store.read_stored(index, pace, *here) : store.read_stored(index, pace, sender));
 }
 
+// A small guest's log is soon applied, whatever the buffers.
+Result<std::shared_ptr<resync::Rebuild>> rebuild_into(const std::shared_ptr<image::Image>& image,
+                                                      MemoryBudget& memory,
+                                                      resync::IfDifferent if_different) {
+  using resync::Rebuild;
+  const size_t most = std::min<size_t>(image->page_count() * kPageSize / 2, Rebuild::kMostBufferBytes);
+  const auto buffers =
+      std::make_shared<MemoryBudget::Booking>(memory.book_buffers(Rebuild::kLeastBufferBytes, most));
+  const auto has_room = [&memory, buffers](uint64_t bytes) { return memory.has_room(bytes); };
+  return Rebuild::into(image, has_room, if_different, buffers->bytes());
+}
+
 Result<protocol::Holding> fetch_restore(Services& services, const protocol::Member& witness,
                                         protocol::Term term, const std::shared_ptr<image::Image>& image) {
   const std::shared_ptr<resync::Rebuild> rebuild =
-      CCR_TRY(resync::Rebuild::into(image, std::bind_front(&MemoryBudget::has_room, &services.memory)));
+      CCR_TRY(rebuild_into(image, services.memory, resync::IfDifferent::kFail));
   const Offer offer(rebuild);
   net::BlockingLink link = CCR_TRY(
       dial_copy(services, witness, {{"purpose", kRestorePurpose}, {"term", term}, {"rebuild", offer.id()}}));

@@ -4,6 +4,7 @@
 #include "copy/services.h"
 #include "net/blocking_link.h"
 #include "protocol/replication/holding.h"
+#include "resync/rebuild.h"
 
 namespace ccr::copy {
 
@@ -23,6 +24,9 @@ struct RestoreRequest {
 // With a `rebuild` of 0, the witness applies its log itself.
 Result<> send_restore(const std::stop_token& stop, net::BlockingLink link, witness::Store& store,
                       protocol::Index index, uint64_t rebuild, std::atomic<int>& percent);
+// Its buffers are booked for as long as it lives, and are smaller where memory is short.
+Result<std::shared_ptr<resync::Rebuild>> rebuild_into(const std::shared_ptr<image::Image>& image,
+                                                      MemoryBudget& memory, resync::IfDifferent if_different);
 Result<protocol::Holding> fetch_restore(Services& services, const protocol::Member& witness,
                                         protocol::Term term, const std::shared_ptr<image::Image>& image);
 

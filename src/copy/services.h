@@ -45,7 +45,8 @@ class Keeper {
   }  // by a primary
 
   // The rest block.
-  virtual Result<Bytes> load_program(const protocol::Spec& spec) = 0;  // then program_path is sound too
+  virtual Result<Blob> load_program(const protocol::Spec& spec) = 0;  // then program_path is sound too
+  virtual Result<Blob> program_to_send(const protocol::Spec& spec) { return load_program(spec); }
   virtual bool would_delete(protocol::CopyId copy, const protocol::Record& known) = 0;
 };
 

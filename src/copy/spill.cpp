@@ -10,29 +10,14 @@ namespace {
 
 constexpr size_t kFileSize = 32 * kMiB;
 
-// Of the whole process, since its copies share one budget.
-std::atomic<uint64_t> memory_bytes = 0;
-
-// Adds to a total for as long as it lives.
-class Share {
- public:
-  Share(std::atomic<uint64_t>& total, uint64_t bytes) : total_(total), bytes_(bytes) { total += bytes; }
-  Share(const Share&) = delete;
-  ~Share() { total_ -= bytes_; }
-
- private:
-  std::atomic<uint64_t>& total_;
-  uint64_t bytes_;
-};
-
 class Loan final : public protocol::Kept::Place {
  public:
-  explicit Loan(Blob bytes) : bytes_(std::move(bytes)) {}
+  Loan(Blob bytes, MemoryBudget::Booking booking) : bytes_(std::move(bytes)), booking_(std::move(booking)) {}
   Result<Blob> read() const override { return bytes_; }
 
  private:
   Blob bytes_;
-  Share share_{memory_bytes, bytes_.size()};
+  MemoryBudget::Booking booking_;
 };
 
 }  // namespace
@@ -79,14 +64,9 @@ Result<protocol::Kept> Spill::keep(Blob bytes) {
 
 std::optional<protocol::Kept> Spill::lend(Blob bytes) {
   const size_t size = bytes.size();
-  if (memory_bytes + size > memory_limit_()) return std::nullopt;
-  return protocol::Kept(size, std::make_shared<Loan>(std::move(bytes)));
-}
-
-bool Spill::claim(uint64_t bytes) {
-  if (bytes > claimed_bytes_ && memory_bytes + bytes - claimed_bytes_ > memory_limit_()) return false;
-  memory_bytes += bytes - std::exchange(claimed_bytes_, bytes);
-  return true;
+  MemoryBudget::Booking booking;
+  if (!memory_.lend(booking, size, most_bytes_)) return std::nullopt;
+  return protocol::Kept(size, std::make_shared<Loan>(std::move(bytes), std::move(booking)));
 }
 
 Result<protocol::Kept> Spill::write(ByteView bytes) {

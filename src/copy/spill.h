@@ -2,9 +2,7 @@
 // the host can spare. It belongs to one thread. A file goes when the last bytes in it do.
 #pragma once
 
-#include <atomic>
-#include <functional>
-
+#include "copy/memory_budget.h"
 #include "protocol/replication/kept.h"
 #include "witness/disk_budget.h"
 
@@ -12,16 +10,15 @@ namespace ccr::copy {
 
 class Spill {
  public:
-  // `memory_limit` is for all of this process's spills together.
-  Spill(std::shared_ptr<witness::DiskBudget> disk, std::function<uint64_t()> memory_limit)
-      : disk_(std::move(disk)), memory_limit_(std::move(memory_limit)) {}
+  // It borrows no memory once all loans come to `most_bytes`.
+  Spill(std::shared_ptr<witness::DiskBudget> disk, MemoryBudget& memory, uint64_t most_bytes = UINT64_MAX)
+      : disk_(std::move(disk)), memory_(memory), most_bytes_(most_bytes) {}
   Spill(const Spill&) = delete;
-  ~Spill() { claim(0); }
 
   Result<protocol::Kept> keep(Blob bytes);         // fails if there is room in neither
   std::optional<protocol::Kept> lend(Blob bytes);  // only in memory
   // Counts memory that its owner keeps by itself, in place of the last claim. False if that is too much more.
-  bool claim(uint64_t bytes);
+  bool claim(uint64_t bytes) { return memory_.lend(claimed_, bytes, most_bytes_); }
 
  private:
   struct File;
@@ -30,10 +27,11 @@ class Spill {
   Result<protocol::Kept> write(ByteView bytes);
 
   std::shared_ptr<witness::DiskBudget> disk_;
-  std::function<uint64_t()> memory_limit_;
+  MemoryBudget& memory_;
+  uint64_t most_bytes_;
   std::weak_ptr<File> file_;
   size_t used_ = 0;
-  uint64_t claimed_bytes_ = 0;
+  MemoryBudget::Booking claimed_;
 };
 
 }  // namespace ccr::copy

@@ -19,7 +19,8 @@ Result<uint64_t> rehearse(witness::Store& store, protocol::Index index) {
 // (R11). Other workloads' standbys go last (R15).
 Result<protocol::Member> find_host(Services& services, control::Need need,
                                    const std::weak_ptr<witness::Store>& source, protocol::Index index) {
-  const Bytes program = CCR_TRY(services.keeper.load_program(need.spec));
+  const Blob held = CCR_TRY(services.keeper.program_to_send(need.spec));
+  const ByteView program = held.view();
   const auto place = [&] {
     return control::place(services.directory, services.security, need, program,
                           services.workers.stop_token());

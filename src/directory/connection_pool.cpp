@@ -31,7 +31,8 @@ constexpr Bound bound_of(Traffic traffic) {
   }
 }
 
-constexpr Duration kOverdueAfter = 2s;    // its caller has given up by then
+constexpr Duration kOverdueAfter = 2s;  // its caller has given up by then
+constexpr Duration kLongestHandshake = 30s;
 constexpr Duration kSilentAfter = 600ms;  // an election is over by then
 constexpr Duration kTimelyWithin = 1s;
 constexpr Duration kShortestDialPause = 2ms;
@@ -107,12 +108,19 @@ void ConnectionPool::run(const std::stop_token& stop) {
 }
 
 // No request leaves long after its call, since it could then reach an etcd that was restored meanwhile.
+// But its handshake goes on: if all gave theirs up, an etcd that is short of CPU would never finish one.
 Time ConnectionPool::review_unsent(Time now) {
   Time due = Time::max();
   for (auto next = running_.begin(); next != running_.end();) {
     auto& [tag, request] = *next;
     if (!request.is_sent && session_.is_connected(tag)) note_sent(request, now);
-    const Time limit = request.is_sent ? Time::max() : request.started + kOverdueAfter;
+    if (!request.is_sent && !request.is_spoiled && now >= request.started + kOverdueAfter &&
+        session_.spoil_in_handshake(tag)) {
+      request.is_spoiled = true;
+      request.call = nullptr;
+    }
+    const Duration patience = request.is_spoiled ? kLongestHandshake : kOverdueAfter;
+    const Time limit = request.is_sent ? Time::max() : request.started + patience;
     next = now >= limit ? end(next) : std::next(next);
     if (now < limit) due = std::min(due, limit);
   }
@@ -168,6 +176,10 @@ Time ConnectionPool::make_room_for(const Request& request, Time now) {
   const Time next_dial = std::max(
       {member.unfinished_dials.due(), member.failed_dials.due(), is_vital ? Time() : member.rests_until});
   if (member.idle == 0 && now < next_dial) return next_dial;
+  const auto is_slow_handshake = [&](const auto& one) {
+    return one.second.member == request.member && one.second.is_spoiled && !one.second.is_sent;
+  };
+  if (member.idle == 0 && std::ranges::any_of(running_, is_slow_handshake)) return now + kOverdueAfter;
   const Bound bound = bound_of(request.traffic);
   if (member.under_way[request.traffic] < (request.is_repeat ? bound.for_repeats : bound.all)) return now;
   const auto oldest = std::ranges::find_if(running_, [&](const auto& one) {

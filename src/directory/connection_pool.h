@@ -65,6 +65,7 @@ class ConnectionPool {
     bool dials = false;
     bool is_sent = false;
     bool is_probe = false;
+    bool is_spoiled = false;  // it goes on only for its connection
     Time started{};
   };
   struct Member {

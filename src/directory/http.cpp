@@ -25,8 +25,15 @@ void set_path(CURL* easy, CURLoption option, const Path& path) {
   if (!path.empty()) curl_easy_setopt(easy, option, path.c_str());
 }
 
-CURLcode set_authorities(CURL* /*easy*/, void* context, void* config) {
-  Path file = static_cast<const Config*>(config)->ca_file;
+struct Handshake {
+  const Config* config = nullptr;
+  bool has_begun = false;  // so TCP has connected
+};
+
+CURLcode begin_handshake(CURL* /*easy*/, void* context, void* data) {
+  auto& handshake = *static_cast<Handshake*>(data);
+  handshake.has_begun = true;
+  Path file = handshake.config->ca_file;
   Path folder;
   if (const curl_version_info_data* system = curl_version_info(CURLVERSION_NOW); file.empty()) {
     file = system->cainfo != nullptr ? system->cainfo : "";
@@ -72,6 +79,8 @@ struct HttpSession::Transfer {
   CURL* easy = curl_easy_init();
   size_t tag;
   Time started = Clock::now();
+  Handshake handshake;
+  std::string request;
   std::string body;
   std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> addresses{nullptr, curl_slist_free_all};
   std::array<char, CURL_ERROR_SIZE> error{};
@@ -93,7 +102,9 @@ void HttpSession::post(const std::string& url, const std::string& body, size_t t
   Transfer& transfer = transfers_.emplace_back(multi_, tag);
   CURL* easy = transfer.easy;
   curl_easy_setopt(easy, CURLOPT_URL, url.c_str());
-  curl_easy_setopt(easy, CURLOPT_COPYPOSTFIELDS, body.c_str());
+  transfer.handshake.config = &config_;
+  transfer.request = body;
+  curl_easy_setopt(easy, CURLOPT_POSTFIELDS, transfer.request.c_str());
   curl_easy_setopt(easy, CURLOPT_PROXY, "");  // whatever the environment says
   curl_easy_setopt(easy, CURLOPT_NOSIGNAL, 1L);
   curl_easy_setopt(easy, CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);
@@ -102,8 +113,8 @@ void HttpSession::post(const std::string& url, const std::string& body, size_t t
   curl_easy_setopt(easy, CURLOPT_ERRORBUFFER, transfer.error.data());
   curl_easy_setopt(easy, CURLOPT_CAINFO, nullptr);
   curl_easy_setopt(easy, CURLOPT_CAPATH, nullptr);
-  curl_easy_setopt(easy, CURLOPT_SSL_CTX_FUNCTION, set_authorities);
-  curl_easy_setopt(easy, CURLOPT_SSL_CTX_DATA, &config_);
+  curl_easy_setopt(easy, CURLOPT_SSL_CTX_FUNCTION, begin_handshake);
+  curl_easy_setopt(easy, CURLOPT_SSL_CTX_DATA, &transfer.handshake);
   transfer.addresses.reset(known_addresses(url));
   curl_easy_setopt(easy, CURLOPT_RESOLVE, transfer.addresses.get());
 #if CURL_AT_LEAST_VERSION(7, 87, 0)
@@ -162,6 +173,13 @@ bool HttpSession::is_connected(size_t tag) const {
   curl_easy_getinfo(std::ranges::find(transfers_, tag, &Transfer::tag)->easy, CURLINFO_PRETRANSFER_TIME_T,
                     &after_us);
   return after_us > 0;
+}
+
+bool HttpSession::spoil_in_handshake(size_t tag) {
+  Transfer& transfer = *std::ranges::find(transfers_, tag, &Transfer::tag);
+  if (!transfer.handshake.has_begun || is_connected(tag)) return false;
+  std::ranges::fill(transfer.request, '!');
+  return true;
 }
 
 void HttpSession::abandon(size_t tag) {

@@ -32,7 +32,10 @@ class HttpSession {
   void wake();                            // ends the current or the next poll(); any thread may call
   std::vector<std::string> take_lines();  // those that endless replies have completed
   bool is_connected(size_t tag) const;    // and past any handshake
-  void abandon(size_t tag);               // these two close the connections
+  // If that request waits for a TLS handshake, it will carry only nonsense, which gets an error and leaves
+  // the connection open. Otherwise this returns false.
+  bool spoil_in_handshake(size_t tag);
+  void abandon(size_t tag);  // these two close the connections
   void abandon_all();
 
  private:

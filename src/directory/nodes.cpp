@@ -62,7 +62,8 @@ namespace fields {
 CCR_JSON_FIELDS(HostInfo, name, address, roles, rack, overcommit, cpu_features, memory_capacity, memory_used,
                 disk_capacity, disk_used, uplink_capacity, uplink_used, primaries, standbys, witnesses,
                 resyncs, unusable, draining, spares, disk, boot, record_format, notary_problem, version,
-                short_of_cpu, device, lower_devices, behind_loops, known_variety, client_subnets, memory_lent)
+                short_of_cpu, device, lower_devices, behind_loops, known_variety, client_subnets, memory_lent,
+                cannot_log)
 CCR_JSON_FIELDS(GatewayInfo, name, address, rack, id, serving, failures, draining, left, machine,
                 record_format, version)
 CCR_JSON_FIELDS(LoggedEvent, workload, host, text, unix_ms, by)
@@ -81,6 +82,7 @@ void read_daemon(const Json& json, Daemon& daemon) {
 void to_json(Json& json, const HostInfo& host) {
   fields::to_json(json, host);
   if (host.memory_lent == 0) json.erase("memory_lent");
+  if (!host.cannot_log) json.erase("cannot_log");
   if (host.device.empty()) json.erase("device");
   if (host.client_subnets.empty()) json.erase("client_subnets");
   if (host.lower_devices.empty()) json.erase("lower_devices");

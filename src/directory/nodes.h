@@ -49,6 +49,7 @@ struct HostInfo {
   uint64_t resyncs = 0;       // copies here that are being filled
   uint64_t unusable = 0;      // folders and programs that it keeps, but cannot use
   bool short_of_cpu = false;  // it starves a primary, or one has lately left it for that
+  bool cannot_log = false;    // its disk is too full or too slow for a stopgap log, by the last test
   bool draining = false;      // set by Directory::hosts(), from a key of its own; a host does not publish it
   std::vector<Spare> spares{};  // counted in what is used
   protocol::DiskId disk = 0;    // these two as a notary

@@ -136,8 +136,8 @@ class FeedServer {
       table = copy.driver()->counters().peer_table;
       return copy.image();
     }));
-    const Bytes file = CCR_TRY(services_.programs.load(primary.spec()));
-    const channel::ProgramInfo program = CCR_TRY(channel::inspect_program(file));
+    const Blob file = CCR_TRY(services_.programs.bytes_of(primary.spec()));
+    const channel::ProgramInfo program = CCR_TRY(channel::inspect_program(file.view()));
     archive::Peers peers;
     for (const ConnectionId connection :
          CCR_TRY(channel::read_open_connections(image->fd(), program, primary.spec().heap_bytes))) {

@@ -11,7 +11,7 @@ class Heirs {
  public:
   // `record` is the incumbent's, and `spec` and `program` are the new ones.
   Heirs(Services& services, Incumbent& incumbent, const protocol::Record& record, const protocol::Spec& spec,
-        const Bytes& program)
+        const ByteView& program)
       : services_(services), incumbent_(incumbent), record_(record), spec_(spec), program_(program) {}
   Heirs(const Heirs&) = delete;
   Heirs& operator=(const Heirs&) = delete;
@@ -54,7 +54,7 @@ class Heirs {
   Incumbent& incumbent_;
   const protocol::Record& record_;
   const protocol::Spec& spec_;
-  const Bytes& program_;
+  const ByteView& program_;
   std::vector<protocol::Member> members_;
 
   std::unique_ptr<resync::Sender> sender_;

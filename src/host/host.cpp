@@ -29,6 +29,7 @@
 #include "host/requests.h"
 #include "host/rescue.h"
 #include "host/starved_primaries.h"
+#include "host/stranded_witnesses.h"
 #include "metrics/server.h"
 #include "notary/links.h"
 #include "notary/roster.h"
@@ -234,6 +235,9 @@ Result<> serve(Services& services, Copies& copies, Requests& requests, int lock_
       services.chores.add({copy::ClientDevice::kLookInterval,
                            [&](const std::stop_token&) { services.client_device.look(Clock::now()); },
                            [&] { return !services.options.client_device.empty(); }});
+  StrandedWitnesses stranded(services, copies, requests);
+  const Chores::Handle recovering = services.chores.add(
+      {StrandedWitnesses::kLookInterval, std::bind_front(&StrandedWitnesses::step, &stranded)});
   while (sleep_unless_stopped(1h, ending.get_token())) continue;
   return {};
 }

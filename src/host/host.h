@@ -31,6 +31,7 @@ struct Options {
   bool take_over = false;
   std::function<void()> on_started;                                           // once it is listed
   std::function<Result<nlohmann::json>(const nlohmann::json&)> answer_query;  // for readers, on any thread
+  std::function<Result<>(const protocol::Spec&, const std::stop_token&)> recover;  // see StrandedWitnesses
 
   bool takes(protocol::Role role) const { return std::ranges::count(roles, role) > 0; }
 };

@@ -11,7 +11,6 @@ namespace {
 using enum Chores::Thread;
 
 constexpr Duration kLogTestInterval = 2s;
-constexpr Duration kLogStalledAfter = 2s;
 
 std::vector<Chores::Handle> add_all(Chores& chores, std::initializer_list<Chores::Chore> all) {
   std::vector<Chores::Handle> handles;
@@ -28,13 +27,6 @@ void scrub_programs(Services& services, Copies& copies) {
 bool has_standby(Copies& copies) {
   return std::ranges::any_of(
       copies.list(), [](const CopyRef& copy) { return copy.member().role == protocol::Role::kStandby; });
-}
-
-// A standby is not ready from when this write has failed or stalled, until one has worked in time (R9).
-void test_stopgap_log(Services& services) {
-  const Time stalled = Clock::now() + kLogStalledAfter;
-  services.cannot_log_from = std::min(services.cannot_log_from.load(), stalled);
-  services.cannot_log_from = services.stopgaps.append({}) && Clock::now() < stalled ? Time::max() : Time();
 }
 
 }  // namespace
@@ -70,7 +62,7 @@ std::vector<Chores::Handle> keep_disk(Services& services, Copies& copies) {
                   services.known_hosts.start(),
                   {LogCustody::kTendInterval, [&](const auto&) { services.log_custody.tend(copies); },
                    [&] { return !services.stopgaps.workloads().empty(); }},
-                  {kLogTestInterval, [&](const auto&) { test_stopgap_log(services); },
+                  {kLogTestInterval, [&](const auto&) { services.disk_probe.start(); },
                    [&] { return has_standby(copies) || services.cannot_log_from.load() != Time::max(); }},
                   {1s, [&](const auto&) { scrub_programs(services, copies); }}});
 }

@@ -7,6 +7,7 @@
 #include <random>
 
 #include "base/hash.h"
+#include "base/mapping.h"
 #include "control/client.h"
 #include "host/services.h"
 
@@ -22,14 +23,39 @@ constexpr Duration kHoldUnusedFor = 10s;
 
 Path path_of(const Fd& memory) { return fmt::format("/proc/{}/fd/{}", ::getpid(), memory.get()); }
 
+tl::unexpected<Error> mismatch(const Path& path) { return fail("{} does not match its hash", path.string()); }
+
+Result<> compare(const Path& path, ByteView program) {
+  const Fd file = CCR_TRY(open_file(path, O_RDONLY | O_NONBLOCK));
+  struct stat status{};
+  if (::fstat(file.get(), &status) != 0) return fail_errno("cannot read {}", path.string());
+  if (std::cmp_not_equal(status.st_size, program.size())) return mismatch(path);
+  Bytes piece;
+  for (size_t done = 0; done < program.size(); done += piece.size()) {
+    piece.resize(std::min<size_t>(program.size() - done, kMiB));
+    if (const Result<> read = read_at(file.get(), piece, done); !read)
+      return fail("{}: {}", path.string(), read.error().message);
+    if (!std::ranges::equal(piece, program.subspan(done, piece.size()))) return mismatch(path);
+  }
+  return {};
+}
+
 }  // namespace
+
+// Linux runs no file that is open for writing, but a memfd's own descriptor and its mappings do not count.
+struct Programs::InMemory {
+  Fd file;
+  Mapping bytes;
+  copy::MemoryBudget::Booking booking;
+};
 
 Path Programs::file_of(const std::string& hash) const { return services_.programs_folder() / hash; }
 
-Result<Bytes> Programs::read(const std::string& hash) const {
+Result<Blob> Programs::read(const std::string& hash) {
   const Path path = file_of(hash);
-  Bytes program = CCR_TRY(read_file(path, control::kMaxProgramSize));
-  if (sha256_hex(program) != hash) return fail("{} does not match its hash", path.string());
+  const std::optional<Blob> held = recall(hash);
+  if (held) CCR_TRY(compare(path, held->view()));
+  const Blob program = held ? *held : CCR_TRY(read_anew(hash));
   std::error_code error;
   if ((std::filesystem::status(path, error).permissions() & std::filesystem::perms::owner_exec) ==
       std::filesystem::perms::none) {
@@ -38,50 +64,78 @@ Result<Bytes> Programs::read(const std::string& hash) const {
   return program;
 }
 
+Result<Blob> Programs::read_anew(const std::string& hash) {
+  const std::lock_guard lock(reading_);
+  if (const std::optional<Blob> held = recall(hash))
+    return compare(file_of(hash), held->view()).map([&] { return *held; });
+  Bytes program = CCR_TRY(read_file(file_of(hash), control::kMaxProgramSize));
+  if (sha256_hex(program) != hash) return mismatch(file_of(hash));
+  Result<Blob> held = hold(hash, program);
+  return held ? held : Blob(std::move(program));  // the file serves meanwhile, and each scrub tries again
+}
+
 Result<> Programs::store(const std::string& hash, ByteView program) const {
   return replace_file(file_of(hash), program, S_IRWXU);
 }
 
-Result<Bytes> Programs::load(const protocol::Spec& spec) {
+Result<Blob> Programs::load(const protocol::Spec& spec) {
   const std::string& hash = spec.program_hash;
-  Result<Bytes> own = read(hash);
+  std::unique_lock mending(mending_, std::defer_lock);
+  Result<Blob> own = read(hash);
+  if (!own && !recall(hash)) {
+    mending.lock();
+    own = read(hash);
+  }
   if (own) {
-    std::ignore = hold(hash, *own, "");  // the file serves meanwhile, and each scrub tries again
+    set_file_problem(hash, "");
     return own;
   }
-  Result<Bytes> spare = recall(hash);
-  if (!spare) spare = fetch(spec);
-  const Result<> stored = spare.and_then([&](const Bytes& program) { return store(hash, program); });
+  const std::optional<Blob> held = recall(hash);
+  const Result<Blob> spare =
+      held ? *held : fetch(spec).map([](Bytes bytes) { return Blob(std::move(bytes)); });
+  const Result<> stored = spare.and_then([&](const Blob& program) { return store(hash, program.view()); });
   const std::string problem =
       stored ? "" : fmt::format("{}, and {}", own.error().message, stored.error().message);
-  const bool is_held = spare && hold(hash, *spare, problem);
-  if (!stored && !is_held) return fail("{}", problem);
+  const Result<Blob> kept = held || !spare ? spare : hold(hash, spare->view());
+  if (!stored && !kept) return fail("{}", problem);
+  set_file_problem(hash, problem);
   if (stored) spdlog::warn("{}: fetched its program again: {}", spec.name, own.error().message);
-  return spare;
+  return kept ? kept : spare;
 }
 
-Result<> Programs::hold(const std::string& hash, ByteView program, std::string file_problem) {
-  std::unique_lock lock(mutex_);
-  if (!held_.contains(hash)) {
-    lock.unlock();
-    Held fresh{CCR_TRY(keep_program_in_memory(program))};
-    lock.lock();
-    held_.try_emplace(hash, std::move(fresh));
-  }
-  Held& held = held_.at(hash);
-  held.last_used = Clock::now();
-  held.file_problem = std::move(file_problem);
-  return {};
+Result<Blob> Programs::bytes_of(const protocol::Spec& spec) {
+  const std::optional<Blob> held = recall(spec.program_hash);
+  return held ? *held : load(spec);
 }
 
-Result<Bytes> Programs::recall(const std::string& hash) const {
+Result<Bytes> Programs::copy_of(const protocol::Spec& spec) {
+  const Blob program = CCR_TRY(bytes_of(spec));
+  return Bytes(program.view().begin(), program.view().end());
+}
+
+Result<Blob> Programs::hold(const std::string& hash, ByteView program) {
+  Fd file = CCR_TRY(keep_program_in_memory(program));
+  Mapping bytes = CCR_TRY(Mapping::map(file.get(), program.size()));
+  auto fresh = std::make_shared<const InMemory>(
+      InMemory{std::move(file), std::move(bytes), services_.memory.book(program.size())});
   std::unique_lock lock(mutex_);
-  if (!held_.contains(hash)) return fail("it is not in memory");
-  const Path path = path_of(held_.at(hash).memory);
+  held_.try_emplace(hash, Held{std::move(fresh), Clock::now()});
   lock.unlock();
-  Bytes program = CCR_TRY(read_file(path, control::kMaxProgramSize));
-  if (sha256_hex(program) != hash) return fail("it has left memory");
-  return program;
+  return recall(hash).value();
+}
+
+std::optional<Blob> Programs::recall(const std::string& hash) {
+  const std::lock_guard lock(mutex_);
+  const auto held = held_.find(hash);
+  if (held == held_.end()) return std::nullopt;
+  held->second.last_used = Clock::now();
+  const Mapping& bytes = held->second.program->bytes;
+  return Blob(held->second.program, {bytes.data(), bytes.size()});
+}
+
+void Programs::set_file_problem(const std::string& hash, std::string problem) {
+  const std::lock_guard lock(mutex_);
+  if (const auto held = held_.find(hash); held != held_.end()) held->second.file_problem = std::move(problem);
 }
 
 std::string Programs::file_problem(const std::string& hash) const {
@@ -93,7 +147,7 @@ Path Programs::sound_path(const std::string& hash) const {
   const std::lock_guard lock(mutex_);
   const auto held = held_.find(hash);
   return held == held_.end() || held->second.file_problem.empty() ? file_of(hash)
-                                                                  : path_of(held->second.memory);
+                                                                  : path_of(held->second.program->file);
 }
 
 // The hosts of the record come first. Any other may have held a copy once.
@@ -130,7 +184,7 @@ void Programs::scrub(const std::vector<protocol::Spec>& in_use) {
   for (const protocol::Spec& spec : in_use) {
     Use& use = uses[spec.program_hash];
     if (Clock::now() < use.next_check) continue;
-    const Result<Bytes> program = load(spec);
+    const Result<Blob> program = load(spec);
     const std::string problem = program ? file_problem(spec.program_hash) : program.error().message;
     if (problem.empty()) {
       use = {Clock::now() + std::max(kLeastRest, Duration(program->size() * kRestPerByteNs))};

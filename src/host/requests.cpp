@@ -134,12 +134,18 @@ directory::HostInfo Requests::describe_host(protocol::WorkloadId workload) {
   return describe_host(census_.take([&](const CopyRef& copy) { return copy.spec().id == workload; }));
 }
 
-std::vector<std::shared_ptr<const control::CopyReport>> Requests::primaries() {
-  std::vector<std::shared_ptr<const control::CopyReport>> reports;
+std::vector<std::shared_ptr<const control::CopyReport>> Requests::reports() {
+  std::vector<std::shared_ptr<const control::CopyReport>> all;
   for (const auto& [copy, answer, stuck] : census_.take([](const CopyRef&) { return false; })) {
-    if (!stuck && answer->report && answer->report->primary) reports.emplace_back(answer, &*answer->report);
+    if (!stuck && answer->report) all.emplace_back(answer, &*answer->report);
   }
-  return reports;
+  return all;
+}
+
+std::vector<std::shared_ptr<const control::CopyReport>> Requests::primaries() {
+  std::vector<std::shared_ptr<const control::CopyReport>> found = reports();
+  std::erase_if(found, [](const auto& report) { return !report->primary; });
+  return found;
 }
 
 directory::HostInfo Requests::describe_host(const std::vector<Census::Row>& rows) {
@@ -147,6 +153,7 @@ directory::HostInfo Requests::describe_host(const std::vector<Census::Row>& rows
   host.memory_used = services_.memory.used();
   host.unusable = unusable().size();
   host.short_of_cpu = services_.is_short_of_cpu;
+  host.cannot_log = services_.cannot_log_from.load() <= Clock::now();
   host.client_subnets = services_.client_device.subnets();
   const protocol::Notary as_notary = services_.notary->self();
   host.disk = as_notary.disk;
@@ -211,14 +218,20 @@ control::HostReport Requests::survey(std::optional<protocol::WorkloadId> only) {
 control::HostReport Requests::checked_survey(std::optional<protocol::WorkloadId> only) {
   const Time asked = Clock::now();
   control::HostReport report = survey(only);
-  const std::set<std::string> failing = standby_checks_.failing(standbys_to_check(report), asked);
+  std::set<std::string> addresses = standbys_to_check(report);
+  if (!addresses.empty()) addresses.insert(identity_.address);  // to go on without a replica takes a swap too
+  const std::set<std::string> failing = standby_checks_.failing(std::move(addresses), asked);
   for (control::CopyReport& copy : report.copies) {
     const protocol::Member* standby = standby_to_check(copy);
-    if (standby == nullptr || !failing.contains(standby->address)) continue;
-    copy.primary->in_sync = false;
-    if (copy.primary->state != control::State::kProtected) continue;
+    if (standby == nullptr) continue;
+    const bool is_standbys = failing.contains(standby->address);
+    if (is_standbys) copy.primary->in_sync = false;
+    if (copy.primary->state != control::State::kProtected ||
+        !(is_standbys || failing.contains(identity_.address)))
+      continue;
     copy.primary->state = control::State::kUnprotected;
-    copy.primary->reason = describe(*standby, protocol::Readiness::kNoEtcd);
+    copy.primary->reason = is_standbys ? describe(*standby, protocol::Readiness::kNoEtcd)
+                                       : std::string(protocol::kPrimaryLacksEtcdReason);
   }
   return report;
 }
@@ -265,7 +278,13 @@ Result<> Requests::with_primary(protocol::WorkloadId workload,
 }
 
 Result<> Requests::withdraw(protocol::WorkloadId workload) {
-  return with_primary(workload, &protocol::Primary::withdraw);
+  Result<> outcome = fail("host {} is not its primary", identity_.name);
+  for (const CopyRef& reference : copies_.list(workload)) {
+    if (outcome || reference.member().role == Role::kWitness) continue;
+    outcome = reference.call(
+        [](Copy& copy) { return copy.node() != nullptr ? copy.node()->withdraw() : fail("it is starting"); });
+  }
+  return outcome;
 }
 
 Result<> Requests::switchover(protocol::WorkloadId workload, bool may_settle_dispute) {

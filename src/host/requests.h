@@ -16,7 +16,8 @@ class Requests final : public control::Handler {
 
   bool has_program(const std::string& hash) override;
   Result<> store_program(const std::string& hash, ByteView program) override;
-  Result<Bytes> program(const std::string& hash) override { return services_.programs.read(hash); }
+  Result<Blob> program(const std::string& hash) override { return services_.programs.read(hash); }
+  Result<> check_disk() override { return services_.disk_probe.await_answer(); }
   Result<control::CopyReport> salvage(protocol::CopyId copy, bool keep) override;
   Result<> fence(protocol::CopyId copy, protocol::Term term) override;
   Result<bool> has_lost(const protocol::Member& witness) override;
@@ -50,9 +51,10 @@ class Requests final : public control::Handler {
   Result<> hand_primary_on(protocol::WorkloadId workload) { return switchover(workload, false); }
 
   control::HostReport survey(std::optional<protocol::WorkloadId> only = {});
-  // For others to read: it says `protected` only once that standby has been found to reach etcd.
+  // For others to read: it says `protected` only once both hosts have been found to reach etcd.
   control::HostReport checked_survey(std::optional<protocol::WorkloadId> only = {});
-  // These two wake no copy that has answered lately, except those of that workload.
+  // These three wake no copy that has answered lately, except those of that workload.
+  std::vector<std::shared_ptr<const control::CopyReport>> reports();
   std::vector<std::shared_ptr<const control::CopyReport>> primaries();
   directory::HostInfo describe_host(protocol::WorkloadId workload = 0);
 

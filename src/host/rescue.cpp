@@ -141,7 +141,7 @@ Result<> send_copy(Services& services, Copies& copies, net::BlockingLink& link) 
   if (!source) return fail("it has no such copy");
   const backup::Description description{.spec = CCR_TRY(source->current_spec()),
                                         .unix_ms = services.clock->now() / 1ms};
-  Sender sender(link, {description, CCR_TRY(services.programs.load(source->spec()))});
+  Sender sender(link, {description, CCR_TRY(services.programs.copy_of(source->spec()))});
   return source->member().role == protocol::Role::kWitness ? send_witness(services, *source, request, sender)
                                                            : send_standby(*source, sender);
 }

@@ -6,6 +6,7 @@
 #include "host/archived_witnesses.h"
 #include "host/chores.h"
 #include "host/custody.h"
+#include "host/disk_probe.h"
 #include "host/fill_preludes.h"
 #include "host/host.h"
 #include "host/known_hosts.h"
@@ -36,6 +37,7 @@ struct Services final : copy::Keeper, copy::Services {
   Programs programs{*this};
   Custody custody{*this};
   LogCustody log_custody{*this};
+  DiskProbe disk_probe{*this};
   Steal steal;
   std::atomic<bool> is_short_of_cpu = false;  // as in HostInfo
   KnownHosts known_hosts{*this};
@@ -78,7 +80,8 @@ struct Services final : copy::Keeper, copy::Services {
     if (!record.archives.empty()) fill_preludes.note(record.spec.id, log);
   }
   Path program_path(const std::string& hash) const override { return programs.sound_path(hash); }
-  Result<Bytes> load_program(const protocol::Spec& spec) override { return programs.load(spec); }
+  Result<Blob> load_program(const protocol::Spec& spec) override { return programs.load(spec); }
+  Result<Blob> program_to_send(const protocol::Spec& spec) override { return programs.bytes_of(spec); }
   bool would_delete(protocol::CopyId copy, const protocol::Record& known) override {
     return custody.would_delete(copy, known);
   }

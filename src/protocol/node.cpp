@@ -40,6 +40,9 @@ void Node::become_primary(Inheritance inheritance, Time now) {
   inheritance.predecessor = std::exchange(predecessor_, {});
   inheritance.follows_outage =
       inheritance.restored_from != 0 || (suspicion_ && suspicion_->follows_outage(now));
+  if (parting_) inheritance.guest_waits_until = restart_ration_.take(now);
+  has_served_nobody_ =
+      inheritance.holding.streams.progress() == 0 || (has_served_nobody_ && record().term == led_term_ + 1);
   takeover_.reset();
   replica_.reset();
   suspicion_.reset();
@@ -107,6 +110,16 @@ Result<> Node::fence(Term term) {
   if (!replica_ && (!primary_ || primary_->term() > term)) return fail("the copy has another role by now");
   if (replica_) replica_->fence(term);
   if (primary_ && !primary_->stopping()) primary_->stop("a forced recovery has replaced it");
+  return {};
+}
+
+// Only a swap lets a halted workload go on, and the caller deletes none that has had one since.
+Result<> Node::withdraw() {
+  if (!primary_ && (record().term != led_term_ || record().halted.empty()))
+    return fail("it is not the primary");
+  if (!has_served_nobody_ || (primary_ && primary_->gateways().has_served()))
+    return fail("it has served clients");
+  if (primary_) primary_->withdraw();
   return {};
 }
 

@@ -12,6 +12,7 @@
 #include "protocol/record/relocation.h"
 #include "protocol/replication/handback.h"
 #include "protocol/replication/relay.h"
+#include "protocol/replication/restart_ration.h"
 #include "protocol/replication/restore.h"
 #include "protocol/replication/succession.h"
 #include "protocol/replication/takeover.h"
@@ -52,6 +53,8 @@ class Node {
   void on_guest_stopped(bool intact, Time now);
   // For a forced recovery: once a lease has passed, nothing of that term is released (N7).
   Result<> fence(Term term);
+  // Fails if any client may have had a reply. Otherwise none ever will, so the workload can be deleted.
+  Result<> withdraw();
   void refresh() { keeper_.refresh(); }
   void put_off_polls(bool on) { keeper_.put_off_polls(on); }
   Time tick(Time now, Time earliest = {});  // returns no time between those two
@@ -132,6 +135,8 @@ class Node {
 
   Term led_term_ = 0;  // the last in which it was the primary
   std::optional<Parting> parting_;
+  RestartRation restart_ration_;
+  bool has_served_nobody_ = false;  // the workload, in the terms before the primary's or through led_term_
   Predecessor predecessor_;
   bool was_named_ = false;  // by a record, so no swap can add it any more
   Time needed_at_{};        // as a last resort; only a read from after that lets it go

@@ -38,6 +38,7 @@ void Node::on_fetched(Result<Holding> holding, Time now) {
 void Node::on_guest_stopped(bool intact, Time now) {
   CCR_CHECK(primary_ && primary_->stopping());
   parting_ = primary_->parting();
+  has_served_nobody_ &= !primary_->gateways().has_served();
   if (parting_) parting_->dispute = primary_->dispute().note();
   self_.role = Role::kStandby;
   std::optional<Holding> holding = primary_->take_holding();
@@ -105,9 +106,13 @@ void Node::invite_restore(Time now) {
   placing_ = true;
   // The hosts that took the last restores may be why another is needed, so all others get a try first.
   // So may that of a primary which has given way.
-  if (suspicion_->is_stuck() && std::exchange(avoided_in_, record().term) != record().term)
-    restored_on_.push_back(record().primary.host);
-  context_.environment.place({Role::kPrimary, restored_on_});
+  const bool has_given_way =
+      suspicion_->is_stuck() && std::exchange(avoided_in_, record().term) != record().term;
+  if (has_given_way) restored_on_.push_back(record().primary.host);
+  // Gateways are known to reach this host, and perhaps no other.
+  const bool stays_here =
+      has_given_way && replica_->is_wanted(now) && record().replica(Role::kStandby) == nullptr;
+  context_.environment.place({Role::kPrimary, restored_on_, stays_here ? self_.host : ""});
 }
 
 // A copy that reaches no other host could release nothing, and would depose a primary that may.

@@ -25,7 +25,7 @@ class MockHandler : public control::Handler {
  public:
   MOCK_METHOD(bool, has_program, (const std::string&), (override));
   MOCK_METHOD(Result<>, store_program, (const std::string&, ByteView), (override));
-  MOCK_METHOD(Result<Bytes>, program, (const std::string&), (override));
+  MOCK_METHOD(Result<Blob>, program, (const std::string&), (override));
   MOCK_METHOD(Result<control::CopyReport>, salvage, (protocol::CopyId, bool), (override));
   MOCK_METHOD(Result<>, fence, (protocol::CopyId, protocol::Term), (override));
   MOCK_METHOD(Result<bool>, has_lost, (const protocol::Member&), (override));

@@ -28,7 +28,7 @@ class StandbyBacklog : public testing::Test, Keeper {
   protocol::Member housed_here(const protocol::Member& member) const override { return member; }
   bool hands_primaries_on() const override { return false; }
   Path program_path(const std::string&) const override { return {}; }
-  Result<Bytes> load_program(const protocol::Spec&) override { return fail("it has no program"); }
+  Result<Blob> load_program(const protocol::Spec&) override { return fail("it has no program"); }
   bool would_delete(protocol::CopyId, const protocol::Record&) override { return false; }
 
   const Path folder_ = std::filesystem::temp_directory_path() / fmt::format("ccr-backlog-{:x}", random_id());

@@ -61,11 +61,13 @@ class OpenEpochTest : public ::testing::Test {
     ASSERT_FALSE(run_until([this, number = host.guest().request_epoch()] { return host.request >= number; }));
     EXPECT_THAT(host.differences(), ::testing::IsEmpty());
   }
+  void leave_to_lend(uint64_t spare) { taken = memory.book(MemoryBudget::kOwnBytes + 2 * (kGiB - spare)); }
 
   TestHost host{{.heap_bytes = 64 * kMiB}};
   image::Image image{Fd(::dup(host.image().fd())), host.image().page_count()};
-  uint64_t spare_bytes = kGiB;
-  Spill spill{std::make_shared<witness::DiskBudget>("/absent"), [this] { return spare_bytes; }};
+  MemoryBudget memory{2 * kGiB, false};
+  MemoryBudget::Booking taken;
+  Spill spill{std::make_shared<witness::DiskBudget>("/absent"), memory};
   OpenEpoch epoch{host.guest(), image, spill, kLimits};
   uint64_t consumed = 0;
   uint64_t steps = 0;
@@ -82,7 +84,7 @@ TEST_F(OpenEpochTest, SmallChangesWaitAndStaySmall) {
 }
 
 TEST_F(OpenEpochTest, WithoutRoomToWaitPagesGoWhole) {
-  spare_bytes = 0;
+  leave_to_lend(0);
   obey("sweep 2 64");
   obey("scribble 1 100");
   expect_same_images();
@@ -96,7 +98,7 @@ TEST_F(OpenEpochTest, PagesThatAreRewrittenGoOnce) {
 }
 
 TEST_F(OpenEpochTest, CallbacksThatRanBeforeThePauseJoinTheEpoch) {
-  spare_bytes = 0;
+  leave_to_lend(0);
   pauses = false;
   host.guest().set_pacing({.one_event_per_epoch = true});
   for (const char* command : {"sweep 1 64", "send 5", "scribble 1 100"}) host.tell(command);
@@ -108,7 +110,7 @@ TEST_F(OpenEpochTest, CallbacksThatRanBeforeThePauseJoinTheEpoch) {
 
 // Its image is that of an epoch end which no replica has. Only the log tells a node not to keep such a copy.
 TEST_F(OpenEpochTest, AGuestKilledBetweenTwoEndsOfPagesThatGoWholeLeavesTheLogInMidEpoch) {
-  spare_bytes = 0;
+  leave_to_lend(0);
   host.tell("sweep 1 4096");
   const auto take = [this](const OpenEpoch::Piece& piece) { is_at_epoch_end = piece.chunk.ends_epoch; };
   for (bool has_ended = false; !has_ended;) {  // with no pause, so that the end is not one that was asked for
@@ -157,7 +159,7 @@ TEST_F(OpenEpochTest, AnEpochWhoseChangesWerePublishedIsNotUndone) {
 
 TEST_F(OpenEpochTest, AnEndlessSenderIsEndedAtTheLimitOrWithoutRoom) {
   for (const uint64_t spare : {kGiB, kMiB}) {
-    spare_bytes = spare;
+    leave_to_lend(spare);
     TestHost sender{{.heap_bytes = 16 * kMiB}};
     const image::Image small{Fd(::dup(sender.image().fd())), sender.image().page_count()};
     OpenEpoch open{sender.guest(), small, spill, kLimits};
@@ -178,7 +180,7 @@ Duration own_cpu_time() {
 
 // The copy's thread must record the crash before a replica takes its silence for a death.
 TEST_F(OpenEpochTest, WhatAnEndlessSenderLeftIsFreedOnAnotherThread) {
-  Spill on_disk{std::make_shared<witness::DiskBudget>(::testing::TempDir()), [] { return kGiB; }};
+  Spill on_disk{std::make_shared<witness::DiskBudget>(::testing::TempDir()), memory};
   std::optional<OpenEpoch> open;
   open.emplace(host.guest(), image, on_disk,
                EpochLimits{.own_bytes = kMiB, .output_beyond_image = 256 * kMiB});

@@ -27,13 +27,14 @@ class SpillTest : public testing::Test {
   }
 
   const Path folder = std::filesystem::canonical(testing::TempDir()) / fmt::format("ccr-{:x}", random_id());
+  MemoryBudget memory{kGiB, false};
   const Blob bytes{Bytes(kMiB, 'x')};
 };
 
 TEST_F(SpillTest, ClaimsForLaggardsShareOneLimitAndEndWithTheirCopy) {
-  Spill first(std::make_shared<witness::DiskBudget>(folder), [] { return 3 * kMiB; });
+  Spill first(std::make_shared<witness::DiskBudget>(folder), memory, 3 * kMiB);
   {
-    Spill second(std::make_shared<witness::DiskBudget>(folder), [] { return 3 * kMiB; });
+    Spill second(std::make_shared<witness::DiskBudget>(folder), memory, 3 * kMiB);
     EXPECT_TRUE(second.claim(3 * kMiB));
     EXPECT_FALSE(first.lend(bytes));
     EXPECT_TRUE(second.claim(2 * kMiB));
@@ -44,7 +45,7 @@ TEST_F(SpillTest, ClaimsForLaggardsShareOneLimitAndEndWithTheirCopy) {
 }
 
 TEST_F(SpillTest, BytesThatTheDiskHasLostAreNotGivenBack) {
-  Spill spill(std::make_shared<witness::DiskBudget>(folder), [] { return 0; });
+  Spill spill(std::make_shared<witness::DiskBudget>(folder), memory, 0);
   const protocol::Kept kept = spill.keep(bytes).value();
   EXPECT_TRUE(std::ranges::equal(kept.read().value().view(), bytes.view()));
 
@@ -61,13 +62,13 @@ TEST_F(SpillTest, AFileIsClosedOnAnotherThread) {
   std::promise<void> go_on;
   image::dispose(
       std::shared_ptr<const void>(this, [held = go_on.get_future().share()](auto) { held.wait(); }));
-  EXPECT_TRUE(Spill(std::make_shared<witness::DiskBudget>(folder), [] { return 0; }).keep(bytes));
+  EXPECT_TRUE(Spill(std::make_shared<witness::DiskBudget>(folder), memory, 0).keep(bytes));
   EXPECT_GE(reopen_file().get(), 0);
   go_on.set_value();
 }
 
 TEST_F(SpillTest, WithoutADiskItTakesWhatMemoryIsSpare) {
-  Spill spill(std::make_shared<witness::DiskBudget>(folder / "absent"), [] { return kMiB; });
+  Spill spill(std::make_shared<witness::DiskBudget>(folder / "absent"), memory, kMiB);
   {
     const protocol::Kept kept = spill.keep(bytes).value();
     EXPECT_TRUE(std::ranges::equal(kept.read().value().view(), bytes.view()));

@@ -173,6 +173,27 @@ TEST_F(EtcdCrowd, ThatIsStuckHoldsUpNeitherALeaseNorATakeover) {
   EXPECT_EQ(must(tapped->swap(next_version(book.record), revision)).record.version, 2);
 }
 
+// Bug 731. To give up a slow handshake wastes etcd's work on it, and the next is as slow.
+TEST(EtcdHandshake, ThatOutlastsItsCallIsKeptButCarriesNoRequest) {
+  const TestEtcd etcd(true);
+  Tap tap;
+  const Relay relay(tap, etcd.config.endpoints[0]);
+  directory::Config config = etcd.config;
+  config.endpoints = {"https://" + relay.address()};
+  tap.mode = Tap::Mode::kStalls;
+  const std::unique_ptr<directory::Directory> tapped = must(directory::Directory::open(config));
+  const auto fail_to_grant = [&] { EXPECT_FALSE(tapped->etcd().grant_lease(7, 600s)); };
+  fail_to_grant();
+  fail_to_grant();
+  const size_t dials = tap.dials;
+  fail_to_grant();
+  EXPECT_EQ(tap.dials, dials);
+
+  tap.mode = Tap::Mode::kPasses;
+  EXPECT_TRUE(eventually([&] { return tapped->hosts().has_value(); }));
+  EXPECT_FALSE(must(tapped->etcd().renew_lease(7)));
+}
+
 // Two rivals swap each record, and both swaps of every third are stale.
 TEST_F(EtcdCrowd, SwapsTogetherAndEachWinsOrLosesAlone) {
   std::vector<Lookup> before(kCrowd / 2);

@@ -6,7 +6,7 @@ import re
 from archiving import outcome
 from harness.processes import Process, run
 from harness.scope import wait_for
-from operating import etcdctl
+from operating import Client, etcdctl
 
 
 def test_a_take_over_that_left_only_a_record_can_be_run_again(scope, binaries, tmp_path, cluster):
@@ -32,3 +32,17 @@ def test_a_take_over_that_left_only_a_record_can_be_run_again(scope, binaries, t
 
     done = outcome(take_over)
     assert done.returncode == 0, done.stderr
+
+
+def test_a_successor_that_halts_before_it_serves_gives_its_claim_back(scope, binaries, tmp_path, cluster):
+    command, (port, next_port, *_) = cluster.control.command, cluster.workload_ports
+    vault = tmp_path / "vault"
+    run(command("create", "book", "--memory=64MiB", "--port", port, "--", binaries / "ccr-tally-guest"))
+    Client(scope, port).ask("timer buggy")
+    wait_for("the halt", lambda: "timer" in cluster.control.status()["book"]["reason"])
+    run(command("archive", "book", "--to", vault, "--hand-over"))
+
+    failed = outcome(command("create", "next", "--port", next_port, "--from", vault / "book", "--take-over"))
+    assert failed.returncode != 0
+    assert "next" not in cluster.control.status(), failed.stderr
+    run(command("archive", "book", "--to", vault, "--take-back"))

@@ -25,11 +25,30 @@ def test_a_cpu_may_list_avx_that_is_turned_off(binaries, cluster):
     wait_for("a status", hears_the_primary, 60)
 
 
-def test_the_state_outlasts_a_feature_that_every_host_loses(scope, binaries, cluster, tmp_path):
+@pytest.fixture
+def older(binaries, tmp_path):
+    """What comes before a command that is to see an older CPU."""
     run(["cc", "-shared", "-fPIC", ROOT / "tests" / "ops" / "older_cpu.c", "-o", tmp_path / "older.so"])
-    older = ["env", f"LD_PRELOAD={tmp_path}/older.so"]
-    if outcome([*older, binaries / "ccr", "--version"]).returncode != 0:
+    prefix = ["env", f"LD_PRELOAD={tmp_path}/older.so"]
+    if outcome([*prefix, binaries / "ccr", "--version"]).returncode != 0:
         pytest.skip("CPUID cannot be trapped on this CPU, or under a sanitizer")
+    return prefix
+
+
+def test_an_upgrade_leaves_the_only_newer_cpu(scope, binaries, cluster, tmp_path, older):
+    for host in "host1", "host3", "host4":
+        argv = cluster.process(host)["argv"]
+        signal_host(cluster, host)
+        Process(scope, host, [*older, *argv], tmp_path).wait_for_output("is listening")
+    port = create(cluster, "kv", binaries / "ccr-kv", primary="host1", standby="host2")
+    client = Client(scope, port)
+    assert client.ask("INCR n").strip() == ":1"
+    expect(cluster, 0, "switchover", "kv")
+    assert "first moving kv" in expect(cluster, 0, "upgrade", "kv", "--", binaries / "ccr-kv")
+    assert client.ask("INCR n").strip() == ":2"
+
+
+def test_the_state_outlasts_a_feature_that_every_host_loses(scope, binaries, cluster, tmp_path, older):
     port, backup = create(cluster, "tally", binaries / "ccr-tally-guest"), tmp_path / "tally.ccr"
     assert Client(scope, port).ask("add") == "1"
     expect(cluster, 0, "backup", "tally", backup)

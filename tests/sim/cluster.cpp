@@ -155,8 +155,9 @@ const Gateway* Cluster::find_gateway(GatewayId id) const {
 
 bool Cluster::is_protected() {
   Copy* copy = holder(Role::kPrimary);
-  return copy != nullptr && copy->primary() != nullptr && copy->primary()->term() == record().term &&
-         copy->primary()->status(copy->machine().clock()).state == Status::State::kProtected;
+  if (copy == nullptr || copy->primary() == nullptr || copy->primary()->term() != record().term) return false;
+  const Status status = copy->primary()->status(copy->machine().clock());
+  return status.state == Status::State::kProtected || status.reason.ends_with(kNoThirdDiskReason);
 }
 
 bool Cluster::all_answered() const {

@@ -260,7 +260,8 @@ Ticket Copy::write(Disk::Write write) {
 }
 
 Duration Copy::sync_time() {
-  return host_.disk_stalls > 0 ? 50ms : world_.random.between(100us, cluster_.shape.sync_time);
+  if (host_.disk_stalls > 0) return 50ms;
+  return machine().disk_time + world_.random.between(100us, cluster_.shape.sync_time);
 }
 
 void Copy::sync_soon() {
@@ -342,6 +343,8 @@ Credit Copy::credit() {
 Readiness Copy::readiness() {
   facts_.ready = facts_.whole && (disk_ || now() >= ready_at_);
   if (facts_.ready && (host_.has_slow_share || flow_.is_slow())) return Readiness::kSlowLink;
+  if (facts_.ready && !disk_ && (!host_.can_write() || machine().disk_time >= kLogIsSlowAfter))
+    return Readiness::kNoLog;
   return facts_.ready ? Readiness::kReady : Readiness::kNoGuest;
 }
 

@@ -155,7 +155,11 @@ void Endpoint::carry(Socket& from) {
     return lose(from, dials ? Loss::kGone : Loss::kClosed);
   }
   const bool reaches = dials ? from.machine->talks_to(*to.machine) : from.machine->reaches(*to.machine);
-  if (!reaches || (from.machine != to.machine && (from.machine->queue || to.machine->queue))) {
+  const Message* message = std::get_if<Message>(&from.sent.front().second);
+  const size_t largest = from.machine == to.machine ? SIZE_MAX : from.machine->largest_message;
+  const bool is_too_large = largest != SIZE_MAX && message != nullptr && frame_bytes(*message) > largest;
+  if (!reaches || is_too_large ||
+      (from.machine != to.machine && (from.machine->queue || to.machine->queue))) {
     if (world_.now() - from.sent.front().first < (dials ? kDialTimeout : kLinkTimeout)) {
       return world_.after(world_.random.between(10ms, 200ms), [this, &from] { carry(from); });
     }

@@ -40,6 +40,8 @@ class Machine {
   Duration distance{};                    // this is added to messages and pulses, each way
   Duration entry_time{};                  // a narrow link brings it queued entries this far apart
   std::optional<Duration> queue;          // pulses to it wait this long, and its links carry nothing
+  Duration disk_time{};                   // is added to each sync of a witness or a stopgap log
+  size_t largest_message = SIZE_MAX;      // a larger one that it sends blocks its link, as lost packets do
   Wire in;
   Wire out;
 

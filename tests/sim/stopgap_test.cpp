@@ -65,17 +65,6 @@ TEST_P(Stopgaps, OpenBug1206ATakeoversFloorIsAheadOfTheLog) {
   expect_broken(recover(cluster, false), "a power cut that costs one disk needs no force");
 }
 
-TEST_P(Stopgaps, OpenBug1207TheLastWitnessComesBackEmpty) {
-  stall_transfers();
-  serve_without(witness);
-  cut_power();
-  cluster.wipe(*primary);
-  resume_transfers();
-  start_all();
-  expect_broken(cluster.run_until([&] { return cluster.is_protected(); }, 20s),
-                "a power cut that costs one disk needs no operator");
-}
-
 TEST_P(Stopgaps, TheFarWitnessGoesDarkFirstAndTheHomeDiskIsLost) {
   stall_transfers();
   serve_without(witness);

@@ -86,6 +86,8 @@ void Copy::start_resync(const Member& target, const Checkpoint& start) {
 }
 
 void Copy::fill(CopyId target) {
+  if (machine().largest_message != SIZE_MAX && observer_.facts(target).member.host != machine().name())
+    return post(10s, [this, target] { end_resync(target, fail("it timed out")); });
   const auto finish = [this](Copy& copy) {
     if (resync_target_ != copy.id()) return;
     if (copy.node_->replica()->is_broken()) {

@@ -73,6 +73,10 @@ class Counter:
 
         return self.wait_for("protection", lambda row: is_protected(row) and row["primary"] != without)
 
+    def wait_until_on_two_disks(self):
+        """In a cluster that has no third, so that one host's death would hold replies."""
+        return self.wait_for("its copies", lambda row: row["reason"].endswith("a third disk has room"))
+
     def wait_until_dismissed(self, notary):
         self.count()  # which gives it a note to write
         self.wait_for("another notary", lambda row: notary not in row["notaries"])

@@ -9,6 +9,7 @@ from fault_run.trial import PRIMARY, PROMISED_PAUSE, STANDBY, WITNESS
 from harness.control import ROLES, Workload
 from harness.processes import program
 from harness.scope import wait_for
+from test_keeping import Counter
 
 PORT = 9000
 PATIENCE_SECONDS = 30
@@ -66,3 +67,31 @@ def test_a_host_that_keeps_stopping_gives_no_protection_in_between(start, host, 
         stall(cluster.processes[host], stopped, 0.4)
         assert number == 0 or cluster.status()["store"]["state"] != "protected"
     cluster.control.wait_until_protected(PATIENCE_SECONDS)
+
+
+def test_protection_ends_when_the_primary_is_cut_from_etcd(start):
+    cluster = start("ccr-kv")
+    cluster.network.cut([PRIMARY], cluster.etcd)
+    reason = "the primary cannot use etcd"
+    wait_for(reason, lambda: cluster.status()["store"]["reason"].startswith(reason), PATIENCE_SECONDS)
+    cluster.network.heal()
+    cluster.control.wait_until_protected(PATIENCE_SECONDS)
+
+
+def test_a_standby_leaves_a_full_disk(start_cluster):
+    cluster = start_cluster(hosts=4, disks=True)
+    store = Counter(cluster)
+    cluster.disks[STANDBY].fill()
+    store.wait_until_protected(without=STANDBY)
+    cluster.kill(PRIMARY)
+    store.count()
+
+
+def test_a_host_whose_disk_has_stalled_refuses_a_copy_at_once(start_cluster):
+    cluster = start_cluster(hosts=4, notaries=6, disks=True)
+    store = Counter(cluster)
+    cluster.disks["host3"].stall()
+    cluster.kill(STANDBY)
+    cluster.processes[PRIMARY].wait_for_output("host3: its disk has stalled", PATIENCE_SECONDS)
+    cluster.disks["host3"].resume()
+    store.wait_until_protected(without=STANDBY)

@@ -39,6 +39,14 @@ def count_in_rescued_copy(store):
     return said, int(count[1:])
 
 
+def test_a_power_cut_that_costs_the_last_witness_needs_no_operator(start_cluster):
+    """Bug 1207."""
+    cluster, store = leave_only_a_stopgap_log(start_cluster, Counter.count)
+    start(cluster, *cluster.hosts)
+    cluster.processes[WITNESS].wait_for_output("with nothing lost", 3 * PATIENCE)
+    store.count()
+
+
 def test_a_full_disk_costs_no_log_and_a_log_may_be_longer_than_the_room(start_cluster):
     """Bugs 603 and 604."""
 

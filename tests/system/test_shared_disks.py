@@ -62,7 +62,7 @@ def test_a_resize_puts_no_second_witness_on_the_first_ones_disk(start_cluster):
     cluster = start_cluster(hosts=3)
     remount(cluster, {STANDBY: own_disk(cluster)})
     store = Counter(cluster)
-    assert set(store.wait_until_protected()["witnesses"]) == {STANDBY, WITNESS}
+    assert set(store.wait_until_on_two_disks()["witnesses"]) == {STANDBY, WITNESS}
     run(["mount", "-o", f"remount,size={shutil.disk_usage(cluster.folder(STANDBY)).used + (8 << 20)}",
          cluster.folder(STANDBY)])
     refusal = subprocess.run(cluster.control.command("resize", "kv", "--memory=128MiB"), capture_output=True)
@@ -91,4 +91,4 @@ def test_one_disk_shows_through_binds_overlays_and_loop_devices(start_cluster):
     remount(cluster, {"host1": bind, "host2": overlay, "host3": loop, "host4": own_disk(cluster)})
     findings = subprocess.run(cluster.control.command("doctor"), capture_output=True, text=True).stdout
     assert "host0, host1, host2, host3 share a disk" in findings and "whose loss" not in findings
-    assert "host4" in Counter(cluster).wait_until_protected()["witnesses"]
+    assert "host4" in Counter(cluster).wait_until_on_two_disks()["witnesses"]

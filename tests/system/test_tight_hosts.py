@@ -110,7 +110,8 @@ def test_a_deposed_copy_makes_no_room_for_damaged_witnesses(start_cluster):
 def test_a_restore_evicts_the_standby_that_took_the_spare_host(start_cluster):
     one_guest = ["--roles=primary,witness", *ONE_COPY]
     flags = {"host0": one_guest, "host1": ["--roles=standby"], "host3": one_guest, "host4": one_guest}
-    cluster = start_cluster(hosts=5, notaries=7, overcommit=False, flags={**flags, "host2": ["--roles=witness"]})
+    flags["host2"] = ["--roles=witness"]
+    cluster = start_cluster(hosts=5, notaries=7, overcommit=False, flags=flags)
     store = Counter(cluster)
     other = Workload("other", 9001, "64MiB", [program(cluster.binaries, "ccr-kv")])
     cluster.control.create(other, dict(zip(ROLES, ("host3", "host1", "host2"))))

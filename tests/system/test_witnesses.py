@@ -50,7 +50,7 @@ def test_a_disk_that_two_hosts_share_is_lost(start_cluster):
     wait_for("its host", lambda: doctor_says("all answer"), PATIENCE)
     store = Counter(cluster)
     store.wait_for("two disks", lambda row: set(row["witnesses"]) == {STANDBY, WITNESS})
-    assert not store.wait_until_protected()["shares_disk"]
+    assert not store.wait_until_on_two_disks()["shares_disk"]
     store.count(20)
     cluster.cut_power(PRIMARY, WITNESS)
     for host in (PRIMARY, WITNESS):

@@ -192,8 +192,10 @@ Time Suspicion::next_watch(Time now) const {
   return now + (now < watches_until_ ? kWatchInterval : kReopenAfter);
 }
 
-// One that has just stepped aside may turn out to be behind a queue.
+// One that has just stepped aside may turn out to be behind a queue. And the primary's last swap, of which no
+// heartbeat has told, may have named this copy.
 Time Suspicion::tick_unrecorded(Time now) {
+  if (now - heard_ >= kReadRecordAfter && !std::exchange(has_read_record_, true)) context_.keeper.refresh();
   if (context_.record().has_laggard(context_.self.id)) excuse_itself(now);
   return next_watch(now);
 }

@@ -5,6 +5,7 @@ namespace {
 
 constexpr Duration kShortFor = 1s;  // a link, after its credit has held an entry back
 constexpr Duration kLongestBurst = 500ms;
+constexpr Duration kLongestTimePerByte = 16us;  // half a megabit a second
 // None can renew the lease until the queue has drained, and each puts that off.
 constexpr Duration kJammedHeartbeatInterval = 3 * kHeartbeatInterval;
 
@@ -234,6 +235,14 @@ std::optional<Failure> Follower::failure(Time now, Duration patience) const {
     return Failure{kLate, "it stopped storing epochs"};
   }
   return std::nullopt;
+}
+
+// Where each flow has a queue of its own, a slow link delays no pulse, and a large entry may take seconds.
+bool Follower::gets_no_entry(const Log& log, Time now) const {
+  if (!starved_ || is_down() || gauge_.is_strained() || is_silent(now, kDeafAfter)) return false;
+  if (held_ >= log.last().index || held_ < log.base().index) return false;
+  const auto bytes = static_cast<Duration::rep>(log.bytes_between(held_, held_ + 1));
+  return now - progressed_ >= kDropStarvedAfter + bytes * kLongestTimePerByte;
 }
 
 // If this copy has stalled too, the two may share a machine, and no other replica would do better.

@@ -95,6 +95,8 @@ class Follower {
   bool has_short_link(Time now) const;  // by any recent sign
   bool waits_for_credit() const { return next_ == held_ + 1; }
   bool waits_for_delivery() const { return starved_ && held_ < undelivered_; }
+  bool gets_no_entry(const Log& log,
+                     Time now) const;  // though it answers, and no queue or rate explains that
   bool takes_entries() const { return takes_entries_; }
   bool is_writing() const { return is_writing_; }  // by its last word
   uint64_t unsent_bytes(const Log& log) const;

@@ -16,6 +16,12 @@ class HostSearch {
 
   Result<> replace(const Member& replica, const std::string& target);  // one that is well
   void cancel_replacement() { replacement_.reset(); }
+  bool is_replacing() const { return replacement_.has_value(); }
+  // The same for one that is unfit where it is. An operator's replacement goes first.
+  void mend(const Member& replica, std::vector<std::string> avoid) {
+    replacement_ = {replica, "", std::move(avoid)};
+  }
+  void cancel_mending();
   bool replaces(CopyId id) const { return replacement_ && replacement_->leaving.id == id; }
 
   bool is_due(const Cover& cover, Time now);
@@ -50,7 +56,8 @@ class HostSearch {
   };
   struct Replacement {
     Member leaving;
-    std::string target;  // or empty
+    std::string target;                // or empty
+    std::vector<std::string> avoid{};  // if not empty, it mends
   };
 
   std::string target_for(Role role) const;

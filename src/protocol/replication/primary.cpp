@@ -8,6 +8,7 @@ namespace ccr::protocol {
 namespace {
 
 constexpr GuestChunk kEmptyEpoch{.ends_epoch = true};
+constexpr Duration kHandOverCutOffAfter = 15s;  // a standby that shares the fault has long said so
 
 std::optional<Term> term_of(const Message& message) {
   return std::visit(
@@ -26,6 +27,7 @@ Primary::Primary(const Context& context, Repair& repair, Inheritance inheritance
       term_(context.record().term),
       holding_(std::move(inheritance.holding)),
       started_(now),
+      guest_waits_until_(inheritance.guest_waits_until),
       fence_(context, holding_.streams, inheritance.lease_free, inheritance.restored_from != 0),
       restored_from_(inheritance.restored_from),
       inherited_progress_(holding_.streams.progress()),
@@ -36,6 +38,8 @@ Primary::Primary(const Context& context, Repair& repair, Inheritance inheritance
       release_(context, term_, followers_, holding_, second_disk_),
       replicas_(context, followers_, release_, second_disk_, holding_.log, holding_.streams, repair, now) {
   const Mark inherited = holding_.log.last().mark();
+  CCR_CHECK(context.record().primary.id == context.self.id);  // promise 3: a sealed record names it
+  CCR_CHECK(holding_.applied == inherited.index && inherited.term <= term_);
   take_over_from(inheritance.predecessor, repair.search);
   // Once every replica has this entry it has reconciled, and all that was inherited may be released (R5).
   const std::optional<StreamUpdate> mark = gateways_.take_outage_mark();
@@ -269,10 +273,9 @@ void Primary::on_compared(std::optional<uint64_t> own, const std::vector<Digeste
   }
 }
 
-Result<> Primary::withdraw() {
-  if (inherited_progress_ != 0 || gateways_.has_served()) return fail("it has served clients");
+void Primary::withdraw() {
   withdrawn_ = true;
-  return {};
+  lull_.disturb();
 }
 
 // A copy from disk may have been rolled back, and one gateway may be all that knows. So nothing else happens
@@ -283,8 +286,8 @@ bool Primary::is_vetting(Time now) const { return restored_from_ != 0 && gateway
 // guest whose output waits for a new replica, since the others would have to keep all that it wrote.
 bool Primary::guest_must_pause(Time now) const {
   return !followers_.has_whole_copy(now) || stopping_ || frozen_ || claimed_ || switching_since_ ||
-         gateways_.may_have_dead_connections() || gateways_.output_backlogged(now) ||
-         context_.record().is_suspended() || !followers_.can_release(now);
+         now < guest_waits_until_ || gateways_.may_have_dead_connections() ||
+         gateways_.output_backlogged(now) || context_.record().is_suspended() || !followers_.can_release(now);
 }
 
 Time Primary::tick(Time now) {
@@ -306,6 +309,7 @@ Time Primary::tick(Time now) {
     dispute_.tick(now);
     due = std::min(due, release_.tick(now));
   }
+  hand_over_if_cut_off(now);
   if (replicas_.wants_fresh_epoch()) append(kEmptyEpoch, {});
   test_witness();
 
@@ -346,7 +350,10 @@ bool Primary::release(Time now) {
   if (is_vetting(now) || withdrawn_ || !context_.keeper.fault().empty()) return false;
   const std::optional<Index> releasable = release_.releasable(now);
   if (!releasable || *releasable < first_index_) return false;
-  if (*releasable > released_) last_release_ = now;
+  if (*releasable > released_) {
+    release_.check_release(*releasable, now);
+    last_release_ = now;
+  }
   released_ = std::max(released_, *releasable);
   gateways_.release(released_);
   lease_end_ = now + kLease;
@@ -357,8 +364,27 @@ bool Primary::release(Time now) {
 }
 
 bool Primary::is_out_of_reach(Time now) {
-  return now - started_ >= kStuckAfter && gateways_.are_out_of_reach(now) &&
-         std::ranges::any_of(followers_, [](const Follower& one) { return one.recorded && one.wanted(); });
+  const auto is_wanted = [](const Follower& one) { return one.recorded && one.wanted(); };
+  if (now - started_ < kStuckAfter || !gateways_.are_out_of_reach(now) ||
+      std::ranges::none_of(followers_, is_wanted))
+    return false;
+  // The standby would go first, and then hand the workload back in the same way.
+  const Follower* standby = followers_.recorded(Role::kStandby);
+  if ((standby != nullptr && standby->wanted()) || frozen_ || switching_since_) return true;
+  replicas_.make_way_for_witness(now);
+  return standby == nullptr || standby->evicted_for.empty() || context_.keeper.is_failing();
+}
+
+// It serves for as long as no replica fails, but could not then go on without that one.
+void Primary::hand_over_if_cut_off(Time now) {
+  const Follower* standby = context_.keeper.is_cut_off(now) ? followers_.recorded(Role::kStandby) : nullptr;
+  if (standby == nullptr || standby->readiness() != Readiness::kReady || frozen_ || dispute_.is_open())
+    return cut_off_alone_since_.reset();
+  cut_off_alone_since_ = cut_off_alone_since_.value_or(now);
+  if (now - *cut_off_alone_since_ < kHandOverCutOffAfter) return;
+  cut_off_alone_since_.reset();
+  if (switch_over(now))
+    context_.environment.note("hands over to its standby, since it cannot change its record");
 }
 
 void Primary::send_to_replicas(Time now) {
@@ -380,7 +406,8 @@ void Primary::send_to_replicas(Time now) {
     const bool idle = std::exchange(released_at_heartbeat_, released_) == holding_.applied;
     next_heartbeat_ = now + (idle ? kIdleHeartbeatInterval : kHeartbeatInterval);
   }
-  const bool is_stuck = release_.is_stuck(now) || is_out_of_reach(now) || followers_.are_all_late(now);
+  const bool is_stuck = release_.is_stuck(now) || is_out_of_reach(now) || followers_.are_all_late(now) ||
+                        replicas_.sends_into_a_hole(now);
   Heartbeat heartbeat{.term = term_,
                       .stamp = stamp_of(now),
                       .record_version = context_.record().version,
@@ -444,9 +471,10 @@ Status Primary::status(Time now) const {
   std::optional<std::string> reason =
       dispute_.is_open() ? "`ccr verify` found that its copies differ: a failover would change its state"
                          : shortfalls.why_slow();
-  if (!reason) reason = shortfalls.why_short_of_notaries();
+  if (!reason) reason = shortfalls.why_unable_to_swap();
   if (!reason && now < sought_until_)
     reason = "a gateway cannot reach the primary: its clients are not served";
+  if (!reason) reason = shortfalls.why_short_of_disks();
   return {.state = reason ? kUnprotected : kProtected, .reason = reason.value_or(""), .in_sync = true};
 }
 

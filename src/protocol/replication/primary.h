@@ -44,6 +44,7 @@ struct Inheritance {
   Silences silences;
   Predecessor predecessor;
   bool follows_outage = false;
+  Time guest_waits_until = Time::min();
 };
 
 class Primary {
@@ -79,8 +80,7 @@ class Primary {
   Contention& contention() { return lag_watch_.contention(); }
   const Dispute& dispute() const { return dispute_; }
   bool has_lost_dispute() const { return dispute_.is_open() && yielded_ && !parting_; }
-  // Fails if any client may have had a reply. Otherwise none ever will, so the workload can be deleted.
-  Result<> withdraw();
+  void withdraw();  // it releases nothing more
   // Another site has taken the workload over. That pauses the guest, until the record does (A4).
   void set_claimed(bool claimed) { claimed_ = claimed; }
 
@@ -119,6 +119,7 @@ class Primary {
   Index first_retained(const Follower& by, Time now);
   void send_pulse(Follower& follower, Heartbeat heartbeat, Time now);
   bool is_out_of_reach(Time now);
+  void hand_over_if_cut_off(Time now);
   bool is_idle(Time now) const;
   void note_disturbance(const Message& message);
 
@@ -126,6 +127,7 @@ class Primary {
   Term term_;
   Holding holding_;
   Time started_;
+  Time guest_waits_until_;
   Time sought_until_{};  // by one that reaches a recorded replica
   Fence fence_;
   CopyId restored_from_;
@@ -151,6 +153,7 @@ class Primary {
   bool wanted_stopgap_ = false;
   Time next_heartbeat_{};
   std::optional<Time> switching_since_;
+  std::optional<Time> cut_off_alone_since_;  // from etcd, which the standby reaches
   bool doubts_witness_ = false;
   bool yielded_ = false;
   bool frozen_ = false;

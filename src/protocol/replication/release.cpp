@@ -77,6 +77,24 @@ std::optional<Index> Release::releasable(Time now) const {
   return epoch_ends_.empty() ? *held : std::min(*held, epoch_ends_.front() - 1);
 }
 
+void Release::check_release(Index index, Time now) const {
+  CCR_CHECK(context_.record().term == term_ && context_.record().primary.id == context_.self.id);  // R6
+  CCR_CHECK(index <= log_.last().index && index <= second_disk_.cleared());                        // W6
+  holds_for_all_records([&](const Record& record) {
+    bool is_on_disk = false;
+    bool is_on_another_host = false;
+    for (const Member& replica : record.replicas) {
+      const Follower* one = followers_.find(replica.id);
+      CCR_CHECK(one != nullptr && one->held() >= index);  // R2
+      CCR_CHECK(now < one->lease_end());                  // R6
+      is_on_disk |= replica.role == Role::kWitness;
+      is_on_another_host |= replica.host != context_.self.host;
+    }
+    CCR_CHECK(is_on_disk && is_on_another_host);  // R12 and R2
+    return true;
+  });
+}
+
 std::optional<Mark> Release::floor(Index held) const {
   const auto later = std::ranges::upper_bound(epoch_ends_, std::min(held, limit_));
   const Index index = later == epoch_ends_.begin() ? acknowledged_ : *std::prev(later);

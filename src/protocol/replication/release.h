@@ -28,6 +28,9 @@ class Release {
 
   // The index through which output may be released now. Nothing while the lease has lapsed.
   std::optional<Index> releasable(Time now) const;
+  // Stops the process unless the promises allow that. It goes by the record, and shares no code with the
+  // above.
+  void check_release(Index index, Time now) const;
   // For a record whose in-sync replicas all hold that entry (W2). Nothing if that is too little.
   std::optional<Mark> floor(Index held) const;
   Index acknowledged() const { return acknowledged_; }

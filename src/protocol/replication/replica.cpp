@@ -78,6 +78,7 @@ void Replica::on_stopgap_written(Term term, const Result<>& outcome, Time now) {
 }
 
 void Replica::accept_term(Term term) {
+  CCR_CHECK(term >= term_);  // R1
   note_released();
   term_ = term;
   reconciled_ = keeps_stopgap_ = false;
@@ -166,6 +167,7 @@ void Replica::on_open(const Open& open) {
 
 void Replica::truncate_after(Index index) {
   if (index >= holding_->log.last().index) return;
+  CCR_CHECK(index >= released());  // promise 1
   holding_->log.truncate_after(index);
   holding_->doubled = std::min(holding_->doubled, index);
   std::erase_if(writes_, [&](const Write& write) { return write.index > index; });
@@ -269,6 +271,8 @@ Time Replica::acknowledge(Readiness reach, Time now) {
   // What it stored for a term that has ended meanwhile may be more than a Relay has passed on.
   if (durable_ < barrier_ || is_broken() || term_ < context_.record().term) return Time::max();
   if (!owes_data_ack_ && !owes_control_ack_) return Time::max();
+  CCR_CHECK(!holding_ || stored_ <= holding_->log.last().index);  // R1
+  CCR_CHECK(writes_.empty() || stored_ < writes_.front().index);
   const bool outwaits = now < lease_free_;
   answered_ = now;
   const bool shows_whole = !reconciled_ && is_complete();
@@ -279,7 +283,7 @@ Time Replica::acknowledge(Readiness reach, Time now) {
                 stored_,
                 environment.credit(),
                 graver_of(lag(now) > kFarBehindAfter ? Readiness::kBehind : environment.readiness(), reach),
-                now < wanted_until_,
+                is_wanted(now),
                 !writes_.empty(),
                 context_.self.boot,
                 shows_whole ? holding_->log.position(holding_->log.last_epoch_end(stored_)).mark() : Mark(),
@@ -305,6 +309,8 @@ std::optional<Inheritance> Replica::bequeath() {
   holding_->log.truncate_after(holding_->log.last_epoch_end(holding_->log.last().index));
   apply_through(holding_->log.last().index, UINT64_MAX);
   if (is_broken()) return std::nullopt;
+  CCR_CHECK(filled_ && holding_->applied >= released_ &&
+            holding_->applied == holding_->log.last().index);  // promise 2
   return Inheritance{.holding = std::move(*holding_), .lease_free = answered_ + kLeaseOutwait};
 }
 

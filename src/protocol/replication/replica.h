@@ -36,7 +36,8 @@ class Replica {
   void on_open(const Open& open);
   void on_append(const Append& append, Time now);
   void on_gateway(Time now) { wanted_until_ = now + 4 * kReopenAfter; }
-  Time tick(Readiness reach, Time now);  // as from Suspicion::reach
+  bool is_wanted(Time now) const { return now < wanted_until_; }  // by a gateway that lacks a primary
+  Time tick(Readiness reach, Time now);                           // as from Suspicion::reach
   // Call it after each tick, once that tick's acknowledgements have been sent: no reply waits for this work.
   // It does a part of a large epoch's, and returns whether more is left.
   bool apply_released(Time now);

@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kCatchUpLimit = 2s;
 constexpr Duration kDismissalInterval = 10s;
 constexpr Duration kEvictWithin = 2s;  // its host has stopped waiting soon after
+constexpr Duration kMakeWayFor = 3s;   // and then a standby has as long, since the witness may be unable
 constexpr Index kCaughtUpWithin = 8;   // entries
 // A host that has restarted may admit a new witness just before its old one answers.
 constexpr Duration kAwaitOldCopyFor = 300ms;
@@ -90,6 +91,10 @@ Result<> ReplicaSet::replace(Role role, const std::string& host, CopyId leaving)
   }
   if (!followers_.is_elsewhere(*follower))
     return fail("its second witness stays with the primary, which moves by a switchover");
+  Record moved = record;
+  for (Member& one : moved.replicas) one.host = one.id == follower->member().id ? host : one.host;
+  if (leaving == 0 && second_disk_.indispensable_host(moved) && !second_disk_.indispensable_host(record))
+    return fail("{}{}", host, kSharesADiskRefusal);  // it would only move away again
   return search_.replace(follower->member(), host);
 }
 
@@ -113,6 +118,12 @@ Result<> ReplicaSet::evict(CopyId standby, const std::string& reason, Time now) 
     recruits_.erase(recruit);
   }
   return {};
+}
+
+void ReplicaSet::make_way_for_witness(Time now) {
+  if (now >= makes_way_until_ + kMakeWayFor) makes_way_until_ = now + kMakeWayFor;
+  if (const Member* standby = now < makes_way_until_ ? context_.record().any_standby() : nullptr)
+    std::ignore = evict(standby->id, "gateways reach only the witness", now);
 }
 
 void ReplicaSet::end_stale_evictions(Time now) {
@@ -200,7 +211,9 @@ void ReplicaSet::tick(bool may_swap, Time now) {
   }
   sift(recruits_, [&](Recruit& one) { return advance(one, now); });
   if (may_swap) membership_.tick(now);
-  if (repair_.unfilled() == nullptr && !context_.keeper.unsettled()) seek_recruit(now);
+  if (context_.keeper.unsettled() || now < makes_way_until_) return;
+  unfit_copies_.tick(is_resyncing(), now);
+  if (repair_.unfilled() == nullptr) seek_recruit(now);
 }
 
 void ReplicaSet::reassure_recruit(const Heartbeat& heartbeat) {
@@ -273,6 +286,7 @@ void ReplicaSet::take_answers(Time now) {
     if (*result) {
       recruit->filled = now;
     } else {
+      if (recruit->member.host != context_.self.host) resync_failed_at_ = now;
       drop(*recruit, result->error().message, now);
       recruits_.pop_back();
     }
@@ -429,6 +443,21 @@ void ReplicaSet::dismiss(const Recruit& recruit) {
     repair_.resynced.reset();
   }
   followers_.remove(recruit.member.id);
+}
+
+// It takes two hosts to show that. If a lone replica's own path had the hole, its successor would give way
+// too.
+bool ReplicaSet::sends_into_a_hole(Time now) const {
+  int starved = 0;
+  bool has_failed_resync = false;
+  for (const Follower& one : followers_) {
+    if (!one.recorded || !followers_.is_elsewhere(one)) continue;
+    if (!followers_.failure(one, now)) return false;
+    if (!one.gets_no_entry(log_, now)) continue;
+    ++starved;
+    has_failed_resync |= resync_failed_at_ > one.progressed();
+  }
+  return starved + (has_failed_resync ? 1 : 0) >= 2;
 }
 
 bool ReplicaSet::wants_fresh_epoch() const {

@@ -4,8 +4,12 @@
 
 #include "protocol/replication/membership.h"
 #include "protocol/replication/repair.h"
+#include "protocol/replication/unfit_copies.h"
 
 namespace ccr::protocol {
+
+inline constexpr std::string_view kSharesADiskRefusal =
+    " shares a disk with another copy, so it would not protect";
 
 struct Laggard {
   Member member;
@@ -29,6 +33,8 @@ class ReplicaSet {
   Result<> replace(Role role, const std::string& host, CopyId leaving = 0);
   // Drops that standby with no successor, unless a reply may come to depend on it first (R15).
   Result<> evict(CopyId standby, const std::string& reason, Time now);
+  // While no gateway reaches this host or the standby's, the witness must get its turn to restore (R4).
+  void make_way_for_witness(Time now);
   void close();                 // the Repair goes on
   void take_answers(Time now);  // that the Repair has
 
@@ -43,6 +49,9 @@ class ReplicaSet {
   // A replica starts and joins only in a tick that finds the log at the end of an epoch.
   bool awaits_epoch_end() const;
   bool is_at_a_loss() const { return !is_resyncing() && !search_.obstacle().empty(); }
+  bool has_no_fitter_host() const { return unfit_copies_.has_found_no_host(); }
+  // Its entries reach no other host, though small messages do. So the fault seems to be this host's.
+  bool sends_into_a_hole(Time now) const;
 
   // Clauses for a status, which may be empty.
   std::string describe_repair() const;
@@ -83,9 +92,12 @@ class ReplicaSet {
   std::vector<Recruit>& recruits_ = repair_.recruits;
   HostSearch& search_ = repair_.search;
   Membership membership_;
+  UnfitCopies unfit_copies_{context_, followers_, second_disk_, search_};
   bool laggard_is_ready_ = false;
   uint64_t lags_ = 0;
   Time evicts_until_{};
+  Time makes_way_until_{};
+  Time resync_failed_at_{};           // to another host
   std::map<Role, Time> spare_again_;  // from when a recruit may again be dismissed
   std::map<Role, std::string> losses_;
 };

@@ -28,6 +28,8 @@ class SecondDisk {
   Index cleared() const { return cleared_; }
   Index cleared_by(const Set& set, Time now) const;  // if those replicas were the ones in sync
   void describe_to(Cover& cover, Time now) const;
+  // One whose death would hold replies until a witness was filled, though every disk works (R9).
+  std::optional<std::string> indispensable_host(const Record& record) const;
   bool asks(const Follower& follower) const;                                 // to keep a stopgap log
   bool has_two_sound_witnesses() const { return has_two_sound_witnesses_; }  // as of the last tick
 

@@ -81,7 +81,13 @@ std::optional<std::string> Shortfalls::why_holding() const {
   if (const Follower* witness = release.restarted_witness())
     return waiting_for(fmt::format("a record of the restart of {}", describe(witness->member())));
   if (!release.releasable(now)) return "no replica on another host is in sync" + set.describe_repair();
-  if (followers.has_backer(now) && !followers.can_release(now)) return waiting_for("a second disk");
+  if (followers.has_backer(now) && !followers.can_release(now)) {
+    const auto failed = std::ranges::find_if(followers, &Follower::has_failed_stopgap);
+    return waiting_for(failed == followers.end()
+                           ? "a second disk"
+                           : fmt::format("a second disk, since the log of {} is full, broken or slow",
+                                         describe(failed->member())));
+  }
   if (release.notes().wait(now) < kDropReplicaAfter / 2) return std::nullopt;
   return fmt::format("only one witness is in sync: waiting for the notaries on {}{}",
                      fmt::join(release.notes().missing(), ", "), set.describe_repair());
@@ -156,7 +162,7 @@ std::optional<std::string> Shortfalls::why_slow() const {
 }
 
 // To go on without a replica takes a swap, which its host would not sign.
-std::optional<std::string> Shortfalls::why_short_of_notaries() const {
+std::optional<std::string> Shortfalls::why_unable_to_swap() const {
   for (const Member& replica : context.record().replicas) {
     if (replica.host == context.self.host || context.keeper.panel().has_quorum_without(replica.host))
       continue;
@@ -164,7 +170,14 @@ std::optional<std::string> Shortfalls::why_short_of_notaries() const {
         "the primary reaches too few notaries besides {}: if that failed, replies would wait for them",
         replica.host);
   }
-  return std::nullopt;
+  return context.keeper.is_cut_off(now) ? std::optional<std::string>(kPrimaryLacksEtcdReason) : std::nullopt;
+}
+
+std::optional<std::string> Shortfalls::why_short_of_disks() const {
+  const std::optional<std::string> host = set.second_disk().indispensable_host(context.record());
+  if (!host) return std::nullopt;
+  return fmt::format("its other copies share a disk: if {} failed, replies would wait for a new witness{}",
+                     *host, set.has_no_fitter_host() ? kNoThirdDiskReason : "");
 }
 
 }  // namespace ccr::protocol

@@ -11,6 +11,12 @@ inline constexpr std::string_view kLongEpochReason = "the guest's epoch is very 
 // Begins the reason of one whose standby should be on another host.
 inline constexpr std::string_view kMissedStandbyReason = "a gateway cannot reach standby ";
 
+// Ends the reason of one that lacks nothing else, and that no move can help.
+inline constexpr std::string_view kNoThirdDiskReason = ", and no host with a third disk has room";
+
+inline constexpr std::string_view kPrimaryLacksEtcdReason =
+    "the primary cannot use etcd: if a replica failed, replies would wait for a failover";
+
 struct Status {
   enum class State : uint8_t { kHolding, kUnprotected, kProtected } state;
   std::string reason;
@@ -23,7 +29,8 @@ struct Shortfalls {
   std::optional<std::string> why_unprotected() const;
   std::optional<std::string> why_one_disk() const;
   std::optional<std::string> why_slow() const;
-  std::optional<std::string> why_short_of_notaries() const;
+  std::optional<std::string> why_unable_to_swap() const;
+  std::optional<std::string> why_short_of_disks() const;
 
   const Context& context;
   const Followers& followers;

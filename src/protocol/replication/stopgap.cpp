@@ -36,11 +36,14 @@ void Stopgap::on_written(Term term, const Result<>& outcome, Time now) {
   if (term != term_ || !writing_) return;
   if (outcome) written_ = *writing_;
   writing_.reset();
-  const bool has_worked = outcome && now - began_ < kDropReplicaAfter;
-  if (!has_worked && failed_until_ == Time())
-    environment_->note("cannot keep a stopgap log: " +
-                       (outcome ? "the disk stalls" : outcome.error().message));
-  failed_until_ = has_worked ? Time() : now + kProbeInterval + kDropReplicaAfter;
+  const bool is_late = outcome && now - began_ >= kLogIsSlowAfter;
+  if (!outcome && failed_until_ == Time())
+    environment_->note("cannot keep a stopgap log: " + outcome.error().message);
+  if (is_late && slow_until_ == Time())
+    environment_->note("its stopgap log is slow, and replies may wait for it");
+  const Time next_test = now + kProbeInterval + kDropReplicaAfter;
+  failed_until_ = outcome ? Time() : next_test;
+  slow_until_ = is_late ? next_test : Time();
 }
 
 }  // namespace ccr::protocol

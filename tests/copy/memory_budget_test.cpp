@@ -1,0 +1,58 @@
+#include "copy/memory_budget.h"
+
+#include <gtest/gtest.h>
+
+namespace ccr::copy {
+namespace {
+
+protocol::Spec spec_of(uint64_t bytes) { return {.heap_bytes = bytes, .image_bytes = bytes}; }
+
+TEST(MemoryBudget, ImagesFillItExactlyBesideSmallPrograms) {
+  MemoryBudget budget(256 * kMiB, false);
+  const MemoryBudget::Booking program = budget.book(8 * kMiB);
+  EXPECT_TRUE(budget.create_image(spec_of(256 * kMiB)));
+}
+
+TEST(MemoryBudget, ALargeProgramKeepsOutNewImagesButNoRestore) {
+  MemoryBudget budget(256 * kMiB, false);
+  {
+    const MemoryBudget::Booking program = budget.book(MemoryBudget::kOwnBytes + kMiB);
+    EXPECT_EQ(budget.used(), kMiB);
+    EXPECT_FALSE(budget.create_image(spec_of(256 * kMiB)));
+    const auto restored = budget.overdraw_image(spec_of(256 * kMiB)).value();
+    EXPECT_EQ(budget.overdraft(), 0);
+    const auto another = budget.overdraw_image(spec_of(16 * kMiB)).value();
+    EXPECT_EQ(budget.overdraft(), 16 * kMiB);
+  }
+  EXPECT_EQ(budget.used(), 0);
+}
+
+TEST(MemoryBudget, RestoresShareWhatIsFreeAndNoneWaits) {
+  MemoryBudget budget(256 * kMiB, false);
+  const auto image = budget.create_image(spec_of(128 * kMiB)).value();
+  std::vector<MemoryBudget::Booking> buffers(20);
+  uint64_t total = 0;
+  for (MemoryBudget::Booking& one : buffers) total += (one = budget.book_buffers(kMiB, 100 * kMiB)).bytes();
+  EXPECT_EQ(buffers.front().bytes(), 100 * kMiB);
+  EXPECT_EQ(buffers.back().bytes(), kMiB);
+  EXPECT_LE(total, 128 * kMiB + MemoryBudget::kOwnBytes + 20 * kMiB);
+}
+
+TEST(MemoryBudget, LoansShareHalfOfWhatIsFree) {
+  MemoryBudget budget(64 * kMiB, false);
+  const auto image = budget.create_image(spec_of(32 * kMiB)).value();
+  MemoryBudget::Booking first;
+  {
+    MemoryBudget::Booking second;
+    EXPECT_TRUE(budget.lend(second, 16 * kMiB));
+    EXPECT_FALSE(budget.lend(first, kMiB));
+    EXPECT_TRUE(budget.lend(second, 15 * kMiB));
+    EXPECT_TRUE(budget.lend(first, kMiB));
+    EXPECT_FALSE(budget.lend(first, 2 * kMiB));
+    EXPECT_EQ(first.bytes(), kMiB);
+  }
+  EXPECT_TRUE(budget.lend(first, 16 * kMiB));
+}
+
+}  // namespace
+}  // namespace ccr::copy
