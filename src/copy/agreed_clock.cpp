@@ -87,7 +87,7 @@ void AgreedClock::hold_round(bool lists_hosts, const std::stop_token& stop) {
 std::vector<std::string> AgreedClock::draw_hosts() {
   std::vector<std::string> addresses;
   for (const directory::HostInfo& host :
-       directory_.hosts_nearby().value_or(std::vector<directory::HostInfo>())) {
+       directory_.hosts_nearby(kRoundInterval).value_or(std::vector<directory::HostInfo>())) {
     if (host.address != address_) addresses.push_back(host.address);
   }
   std::ranges::shuffle(addresses, std::mt19937_64(random_id()));

@@ -6,9 +6,10 @@
 namespace ccr::directory {
 namespace {
 
-constexpr int64_t kLargeFleet = 100;  // hosts and workloads together
+constexpr int64_t kLargeFleet = 50;  // hosts and workloads together
 constexpr size_t kRacksNearby = 2;    // besides its own, that can each take two notaries and a witness
 constexpr size_t kMostRacksNearby = 6;
+constexpr Duration kCountAgainAfter = 250ms;  // all of a fleet may be starting
 constexpr Duration kChooseRacksAgainAfter = 1min;  // since those between may have been away
 
 bool has_enough_racks(const std::vector<HostInfo>& hosts, const std::string& own_rack) {
@@ -27,7 +28,7 @@ bool is_marked_draining(const Range& marks, const std::string& host) {
   return std::ranges::binary_search(marks.entries, keys::kDraining + host, {}, &KeyValue::key);
 }
 
-// The lists of an answer are new ones, so that a slow read holds up no other. One that is null is read whole.
+// One that is null is read whole. One comes back null if it must be.
 Result<HostLists::Lists> HostLists::refresh(const std::vector<std::string>& racks, Lists lists) {
   const List blank{.connections = etcd_.connections_opened(), .asked = Clock::now()};
   std::vector<Json> reads;
@@ -61,28 +62,46 @@ Result<HostLists::Lists> HostLists::refresh(const std::vector<std::string>& rack
   return lists;
 }
 
-Result<std::vector<HostInfo>> HostLists::read(const std::vector<std::string>& racks, Duration max_age) {
-  Lists lists;
+Result<HostLists::Lists> HostLists::current(const std::vector<std::string>& racks, Duration max_age) {
+  const Time oldest = Clock::now() - max_age;
+  const auto kept = [&] {
+    Lists lists;
+    const std::lock_guard lock(mutex_);
+    for (const std::string& rack : racks) lists.push_back(lists_[rack]);
+    return lists;
+  };
+  const auto is_recent = [&](const auto& list) { return list && list->asked > oldest; };
+  if (Lists lists = kept(); std::ranges::all_of(lists, is_recent)) return lists;
+
   std::unique_lock lock(mutex_);
-  for (const std::string& rack : racks) lists.push_back(lists_[rack]);
+  std::erase_if(turns_, [](const auto& one) { return one.second.expired(); });
+  std::shared_ptr<Turns> turns = turns_[racks].lock();
+  if (!turns) turns_[racks] = turns = std::make_shared<Turns>();
   lock.unlock();
-  const auto is_recent = [&](const auto& list) { return list && Clock::now() - list->asked < max_age; };
-  if (!std::ranges::all_of(lists, is_recent)) {
-    lists = CCR_TRY(refresh(racks, std::move(lists)));
-    if (std::ranges::count(lists, nullptr) > 0) lists = CCR_TRY(refresh(racks, Lists(racks.size())));
+  const std::lock_guard turn(turns->mutex);
+  // Nobody waits twice for an etcd that does not answer.
+  if (turns->asked > oldest || (turns->asked != Time() && !turns->outcome)) return turns->outcome;
+  turns->asked = Clock::now();
+  turns->outcome = refresh(racks, kept());
+  if (turns->outcome && std::ranges::count(*turns->outcome, nullptr) > 0)
+    turns->outcome = refresh(racks, Lists(racks.size()));
+  lock.lock();
+  for (size_t index = 0; turns->outcome && index < racks.size(); ++index) {
+    std::shared_ptr<const List>& list = lists_[racks[index]];
+    if (!list || list->asked < turns->asked) list = (*turns->outcome)[index];
   }
+  if (!turns->outcome) turns_.erase(racks);
+  return turns->outcome;
+}
+
+Result<std::vector<HostInfo>> HostLists::read(const std::vector<std::string>& racks, Duration max_age) {
   std::vector<HostInfo> hosts;
-  for (const auto& list : lists) {
+  for (const auto& list : CCR_TRY(current(racks, max_age))) {
     for (const auto& [key, host] : list->entries) {
       if (host) hosts.push_back(*host);
     }
   }
   if (racks.size() > 1) std::ranges::sort(hosts, {}, &HostInfo::name);
-  lock.lock();
-  for (size_t index = 0; index < racks.size(); ++index) {
-    std::shared_ptr<const List>& kept = lists_[racks[index]];
-    if (!kept || kept->asked < lists[index]->asked) kept = lists[index];
-  }
   return hosts;
 }
 
@@ -98,8 +117,13 @@ Result<std::string> HostLists::rack_after(const std::string& rack) {
 }
 
 bool HostLists::has_racks_nearby() {
-  if (!own_rack_.empty() && etcd_.fleet_size() == 0) std::ignore = etcd_.count_fleet();  // the read fails too
-  return !own_rack_.empty() && etcd_.fleet_size() > kLargeFleet;
+  if (own_rack_.empty()) return false;
+  const std::lock_guard lock(count_mutex_);
+  if (etcd_.fleet_size() <= kLargeFleet && Clock::now() - counted_ > kCountAgainAfter) {
+    std::ignore = etcd_.count_fleet();  // the read will fail too
+    counted_ = Clock::now();
+  }
+  return etcd_.fleet_size() > kLargeFleet;
 }
 
 Result<std::vector<HostInfo>> HostLists::read_nearby(Duration max_age) {

@@ -37,6 +37,14 @@ class HostLists {
   };
   using Lists = std::vector<std::shared_ptr<const List>>;
 
+  // Callers that want the same racks take turns, and those that waited share the next one's outcome.
+  struct Turns {
+    std::mutex mutex;
+    Time asked{};
+    Result<Lists> outcome;
+  };
+
+  Result<Lists> current(const std::vector<std::string>& racks, Duration max_age);
   Result<Lists> refresh(const std::vector<std::string>& racks, Lists lists);
   Result<std::string> rack_after(const std::string& rack);
 
@@ -44,8 +52,11 @@ class HostLists {
   std::string own_rack_;
   std::mutex mutex_;
   std::map<std::string, std::shared_ptr<const List>> lists_;  // by rack
+  std::map<std::vector<std::string>, std::weak_ptr<Turns>> turns_;
   std::vector<std::string> nearby_;                           // racks, its own first
   Time nearby_until_{};
+  std::mutex count_mutex_;
+  Time counted_{};
 };
 
 bool is_marked_draining(const Range& marks, const std::string& host);
