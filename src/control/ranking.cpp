@@ -214,8 +214,8 @@ Result<> check_gateways(const std::vector<directory::GatewayInfo>& gateways, con
     if (!gateway.is_meant_for(spec)) continue;
     if (spec.survives_rack && gateway.record_format < directory::format_of(spec))
       return fail("gateway {} runs ccr 0.5, which knows no --survive rack: upgrade it first", gateway.name);
-    if (gateway.serving.size() < kMaxWorkloadsPerGateway || std::ranges::count(gateway.serving, spec.id) > 0)
-      continue;
+    const bool serves_it = spec.id != 0 && std::ranges::count(gateway.serving, spec.id) > 0;
+    if (serves_it || gateway.serving.size() < kMaxWorkloadsPerGateway) continue;
     return fail(
         "gateway {} serves {} workloads, the most that one takes: give each `--rack` its own gateways",
         gateway.name, kMaxWorkloadsPerGateway);
