@@ -41,6 +41,7 @@ class Crowd:
         tls: bool,
         gateways_per_rack: int = 2,
         like_a_fleet: bool = False,
+        etcd_cores: int = 0,
     ) -> None:
         """With `like_a_fleet` each host has a file system to itself, and each rack's last is for standbys."""
         self._scope, self._binaries, self._logs, self._racks = scope, binaries, logs, racks
@@ -50,7 +51,10 @@ class Crowd:
         secret = data / "secret"
         secret.touch(0o600)
         secret.write_bytes(os.urandom(32))
+        cores = sorted(os.sched_getaffinity(0))
+        os.sched_setaffinity(0, cores[:etcd_cores] or cores)
         self.etcd, urls = self._start_etcd(data, tls)
+        os.sched_setaffinity(0, cores[etcd_cores:])
         self.control = Control(program(binaries, "ccr"), urls, secret)
         self.gateways = [
             self._start("gateway", index, f"--bind={self._address(1, index)}")
@@ -71,6 +75,8 @@ class Crowd:
             for index in range(hosts)
         ]
         scope.callback(self._kill_hosts)
+        for host in self.hosts:
+            host.wait_for_output("is listening on", timeout=300)  # `ccr status` would only add to the rush
         self.control.wait_for_nodes(hosts, len(self.gateways), timeout=300)
 
     def create(self, numbers: Iterable[int], places: Mapping[str, str], parallel: int) -> None:

@@ -251,7 +251,8 @@ Result<std::optional<Json>> Etcd::judge(const HttpReply& reply) {
 // Repeats must not swamp an etcd that is merely busy, so they slow down as its answers do.
 Duration Etcd::patience(Traffic traffic, size_t bytes, Duration elapsed) const {
   const bool is_urgent = traffic == Traffic::kSwap || traffic == Traffic::kLookup;
-  if (!is_urgent || elapsed > kElectionWindow) return kLongestPatience;
+  if (!is_urgent) return std::max(kLongestPatience, 2 * elapsed);  // so each member gets it once
+  if (elapsed > kElectionWindow) return kLongestPatience;
   const Duration for_batch = kPatiencePerStep * static_cast<int64_t>(bytes / kBytesPerStep);
   return std::min(std::max(3 * usual_latency_.load(), kShortestPatience) + for_batch, kLongestPatience);
 }

@@ -7,9 +7,9 @@ namespace ccr::directory {
 namespace {
 
 constexpr int64_t kLargeFleet = 50;  // hosts and workloads together
-constexpr size_t kRacksNearby = 2;    // besides its own, that can each take two notaries and a witness
+constexpr size_t kRacksNearby = 2;   // besides its own, that can each take two notaries and a witness
 constexpr size_t kMostRacksNearby = 6;
-constexpr Duration kCountAgainAfter = 250ms;  // all of a fleet may be starting
+constexpr Duration kCountAgainAfter = 250ms;       // all of a fleet may be starting
 constexpr Duration kChooseRacksAgainAfter = 1min;  // since those between may have been away
 
 bool has_enough_racks(const std::vector<HostInfo>& hosts, const std::string& own_rack) {
@@ -123,7 +123,7 @@ bool HostLists::has_racks_nearby() {
     std::ignore = etcd_.count_fleet();  // the read will fail too
     counted_ = Clock::now();
   }
-  return etcd_.fleet_size() > kLargeFleet;
+  return etcd_.fleet_size() > kLargeFleet || etcd_.fleet_size() == 0;  // a busy etcd has no time for all
 }
 
 Result<std::vector<HostInfo>> HostLists::read_nearby(Duration max_age) {

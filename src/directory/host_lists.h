@@ -53,7 +53,7 @@ class HostLists {
   std::mutex mutex_;
   std::map<std::string, std::shared_ptr<const List>> lists_;  // by rack
   std::map<std::vector<std::string>, std::weak_ptr<Turns>> turns_;
-  std::vector<std::string> nearby_;                           // racks, its own first
+  std::vector<std::string> nearby_;  // racks, its own first
   Time nearby_until_{};
   std::mutex count_mutex_;
   Time counted_{};

@@ -184,6 +184,7 @@ Result<> serve(Services& services, Copies& copies, Requests& requests, int lock_
                                       [&] { services.chores.tick(Clock::now()); });
   take_stock(services, copies);  // before listening: a refusal tells a primary that the copy is gone
   const std::vector<Chores::Handle> disk_chores = keep_disk(services, copies);
+  Chores::Chore meeting = services.known_hosts.start();
   const auto server = CCR_TRY(net::Server::start(
       services.options.listen, services.security,
       [&](const nlohmann::json& hello, net::Incoming incoming) {
@@ -204,6 +205,7 @@ Result<> serve(Services& services, Copies& copies, Requests& requests, int lock_
   registration = CCR_TRY(directory::Registration::start(
       services.directory, entry(), stop, std::bind_front(has_namesake_at, std::cref(services))));
   has_registration = true;
+  const std::vector<Chores::Handle> company = keep_company(services, std::move(meeting));
   spdlog::info("host {} is listening on {}", services.options.name, server->address().text());
 
   services.notary_upkeep->step(Clock::now());

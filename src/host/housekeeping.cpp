@@ -41,17 +41,22 @@ std::vector<Chores::Handle> keep_services(Services& services, Copies& copies) {
                                    log_relay(services, copies),
                                    {net::Security::kFollowInterval,
                                     [check = services.security.file_follower()](const auto&) { check(); }},
-                                   {.step = [&](const auto&) { roster.refresh_if_due(); },
-                                    .is_wanted = [&] { return roster.is_wanted(); }},
                                    keep_known_disks(services.data, roster),
                                    {.step = [&](const auto& stop) { services.pollers.watch_cores(stop); },
                                     .is_wanted = [&] { return services.pollers.wants_watching(); },
                                     .thread = kOwn},
                                    {.step = [&](const auto& stop) { services.scrubber.run(stop); },
                                     .is_wanted = [&] { return services.scrubber.is_due(); },
-                                    .thread = kOwn},
+                                    .thread = kOwn}});
+}
+
+std::vector<Chores::Handle> keep_company(Services& services, Chores::Chore meeting) {
+  notary::Roster& roster = services.notaries.roster();
+  return add_all(services.chores, {{.step = [&](const auto&) { roster.refresh_if_due(); },
+                                    .is_wanted = [&] { return roster.is_wanted(); }},
                                    {.step = [&](const auto& stop) { services.clock->step(stop); },
-                                    .is_wanted = [&] { return services.clock->is_due(); }}});
+                                    .is_wanted = [&] { return services.clock->is_due(); }},
+                                   std::move(meeting)});
 }
 
 std::vector<Chores::Handle> keep_disk(Services& services, Copies& copies) {
@@ -59,7 +64,6 @@ std::vector<Chores::Handle> keep_disk(Services& services, Copies& copies) {
                  {{Custody::kWatchInterval, [&](const auto&) { services.custody.watch(); },
                    [&] { return services.custody.needs_watch(); }},
                   stopgap_care(services, copies),
-                  services.known_hosts.start(),
                   {LogCustody::kTendInterval, [&](const auto&) { services.log_custody.tend(copies); },
                    [&] { return !services.stopgaps.workloads().empty(); }},
                   {kLogTestInterval, [&](const auto&) { services.disk_probe.start(); },

@@ -48,6 +48,11 @@ TEST_P(SteppingAsideInARack, NorIsOneThatTwentyPrimariesAskEtcdAbout) {
   EXPECT_LT(ms_lost_to_death_of(standby), 100);
 }
 
+TEST_P(SteppingAsideInARack, NorIsOneInASurgeThatLeavesThePrimaryShortOfCores) {
+  leader().contention().on_cores(true, true, primary->machine.clock());
+  EXPECT_LT(ms_lost_to_death_of(standby), 80);
+}
+
 TEST_P(SteppingAsideInARack, ADiskThatOftenStallsEarnsItsHostOnlySoMuchTime) {
   for (Duration stall = 5ms; stall < 100ms; stall += stall / 8) {
     ++witness->disk_stalls;

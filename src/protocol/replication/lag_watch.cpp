@@ -26,6 +26,13 @@ Duration least_wait(const Followers& followers) {
   return std::ranges::any_of(followers, is_far) ? kLeastWaitIfFar : 0ns;
 }
 
+// A standby that far away has other cores than the primary's.
+bool may_wait_for_core(const Contention& contention, const Follower& follower) {
+  const Role role = follower.member().role;
+  return contention.may_wait_for_core(role) &&
+         (role != Role::kStandby || follower.gauge().round_trip() < kFarRoundTrip);
+}
+
 }  // namespace
 
 // Half way to its threshold a replica is in doubt, and the primary reads the record. That shows how quick a
@@ -38,7 +45,7 @@ Time LagWatch::tick(bool may_step_aside, Time now) {
     if (one.leaving) continue;
     one.is_overdue = false;
     Lateness& lateness = one.lateness;
-    lateness.excuse_delays(contention_.may_wait_for_core(one.member().role));
+    lateness.excuse_delays(may_wait_for_core(contention_, one));
     lateness.on_own_stall(own_stall, now);
     follow(one, now);
     const Time silent_at = has_excuse(one, now) ? one.spoke() + kLeastSilence : Time();
@@ -75,7 +82,7 @@ void LagWatch::watch_disks(Time now) {
 }
 
 bool LagWatch::has_excuse(const Follower& follower, Time now) const {
-  return follower.waits_for_delivery() || contention_.may_wait_for_core(follower.member().role) ||
+  return follower.waits_for_delivery() || may_wait_for_core(contention_, follower) ||
          (follower.is_writing() && contention_.are_disks_busy(now));
 }
 
