@@ -53,3 +53,14 @@ On 32 quiet vCPUs of AMD EPYC, three pairs gave the slowest of twenty guests 196
 
 There `noise` filled 68% of the link, and took ten matchers' p99 from 4.5 to 50 ms. Both are **missed** for want of cores: four noise guests on twelve cores filled 92% of their share of it.
 Lowering only the noisy guests' priority did not help their neighbours. Lowering their hosts' threads too seemed to, as [it had before](dense-guests.md#against-040), but those runs were too disturbed to count.
+
+## The key-value guest
+
+`bench/kv`, and with `--value-bytes 16000`, through a gateway on twelve cores of a crowded machine. Cells are `ccr-kv`'s rate over a durable Valkey's, by medians of three. Only their order of size means anything.
+
+| | SET, 1 client | SET, 50 | GET, 1 | GET, 50 |
+|---|--:|--:|--:|--:|
+| 3 bytes | 2.3 | 1.2 | 0.01 | 0.13 |
+| 16,000 bytes | 1.6 | 0.85 | 0.04 | 0.10 |
+
+The worst gap is still a lone GET, which waits for two disks where Valkey waits for none. No cheaper line closes that. It needs a rule that releases a reply whose epoch changed nothing, and that lets a successor go on from its offsets. That was not built.

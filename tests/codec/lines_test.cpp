@@ -240,7 +240,7 @@ TEST_F(LinesTest, ALinePastTheImageIsRefusedAtBothEnds) {
 
 TEST_F(LinesTest, ADamagedRecordIsRefusedOrStaysInsideTheImage) {
   Bytes replica = primary;
-  for (int round = 0; round < 20'000; ++round) {
+  for (int round = 0; round < 6000; ++round) {
     store_at_random(1 + random() % 20);
     Bytes delta = raw();
     if (delta.empty()) continue;

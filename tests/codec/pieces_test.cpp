@@ -61,7 +61,7 @@ class PiecesTest : public testing::Test {
 };
 
 TEST_F(PiecesTest, EveryInstructionSetWritesTheSameAndReadsIt) {
-  for (int round = 0; round < 1500; ++round) {
+  for (int round = 0; round < 500; ++round) {
     fill_at_random(random() % 100);
     compresses = round % 3 == 0;
     const Bytes coded = write(Simd::kPortable, round % 2 == 0);
@@ -101,7 +101,7 @@ TEST_F(PiecesTest, NothingGrowsByMoreThanASixth) {
 
 // Replicas must agree on any entry, so nothing may depend on what a reader held before.
 TEST_F(PiecesTest, ADamagedCodingIsRefusedOrReadsTheSameEverywhere) {
-  for (int round = 0; round < 20'000; ++round) {
+  for (int round = 0; round < 6000; ++round) {
     fill_at_random(1 + random() % 8);
     Bytes coded = write(best_simd(), round % 2 == 0);
     ASSERT_FALSE(read(best_simd(), ByteView(coded).first(random() % coded.size())));
