@@ -23,12 +23,16 @@ Three of them needed a time that no test had waited, and the fourth a kind of pe
 | Long silences | Idle, deaf and half-closed clients, and one with keepalives, for 75 s before a kill and 130 s after it |
 | A restart and its rehearsal | The rehearsal left the connection alone, and the restart ended it |
 | A workload deleted and made anew at one address | An owner of the old one thawed afterwards, and harmed nobody |
+| Sequence wrap | One connection echoed 4.6 GB, with a switchover past 2 GiB and another past 4 GiB |
+| A halt | For 10 s, alone, with a kill of its host, and with a power cut. `recover --cancel-timer` kept every connection |
+| `recover --as` | The original's client went on |
+| Every disk and etcd went back | The client that had a later reply was reset. The idle one went on, as [address.md](address.md) admits |
 
-Not run on the real programs: a halt, `recover --as`, a disk that went back, and sequence wrap. The simulator has all but `--as`.
+With the fixes, two more lossy runs had 1,435 connections and no wrong byte. One of them failed its patience of 130 s, by [the cost of 1900's fix](bugs/bug-1900-a-late-fin-passes-an-outage.md).
 
 ## The simulator
 
-`ccr-sim --address` runs the shipped `AddressStream` and `tcp::Service` under every fault of the other seeds, and upgrades. Half of the sequence numbers soon wrap. Its first 6,000 seeds found no fault in them. The failures were the model's: a client that waited for ever after a lost reset, and an upgrade with one witness.
+`ccr-sim --address` runs the shipped `AddressStream` and `tcp::Service` under every fault of the other seeds, and upgrades. Half of the sequence numbers soon wrap. Its first 9,000 seeds found no fault in them. The failures were the model's: a client that waited for ever after a lost reset, and an upgrade with one witness.
 
 Of 14 mutations of the join, three survived at first. Two needed stronger checks: that no connection has data from another generation than its handshake, and that promise 3 holds without a gateway. The third lets a frozen primary commit connections, which is harmless, since it releases nothing past its checkpoint. It was dropped.
 
@@ -43,4 +47,4 @@ No paced stream is simulated, so the notes of credit rest on the echo server abo
 
 ## Read, and tried less
 
-Split lines, merges in steps, eviction, `--survive rack`, `--publish` and `cp --follow --trim` were read for losses, and none was found. Merges in steps also met 12 rounds of power cuts on disks with 40 to 120 MB free. Two clusters with hosts and a gateway of 59e814cd met 24 faults. No promise was broken in either.
+Split lines, merges in steps, eviction, `--survive rack`, `--publish` and `cp --follow --trim` were read for losses, and none was found. Merges in steps also met 12 rounds of power cuts on disks with 40 to 120 MB free. Two clusters with hosts and a gateway of 59e814cd met 24 faults. A workload with `--survive rack` lost its rack 75 times, each just after a frozen witness, a dead standby, a resize or a switchover. No promise was broken in any.

@@ -11,6 +11,8 @@ An ACK tells how far its sender has come, but not whether the last number is a F
 | Send ICMP errors, at which Linux undoes its backoff | They fail a call of a client that has set `IP_RECVERR`, and only Linux heeds them |
 | Duplicate ACKs, a false SACK, or a window that shuts and opens | By its code, none makes Linux resend after a timeout. Not tried |
 
-**Cost.** The wait is as long as the slowest client's timer. That is at most as long as the outage, and two minutes. The log says whom the guest waits for. A client that dies meanwhile is found by its silence.
+**Cost.** The wait is as long as the slowest client's timer. After 16 s without hosts, the first reply came 11 s after their start, against 7.6 s before. I took that timer for no longer than the outage, which is wrong: with 1% loss, no SACK and a fault every few seconds, one bulk sender's had reached 104 s, and all clients waited for it. The log says how many the guest waits for, but `ccr status` does not. A client that dies meanwhile is found by its silence.
+
+**Next.** Send the ICMP errors only to a peer that has held the guest for 5 s. That should end the wait for Linux, at the price of one failed call under `IP_RECVERR`.
 
 Tests: `Successor.WaitsForAFinThatIsResentLate` and `WaitsForAFinBehindWhatIsResent`. `KeepsAPeerThatAnswersAfterAnOutageButResendsLate` had required the guest to go on within 30 s, and now allows 200.
