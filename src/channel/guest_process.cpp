@@ -364,6 +364,7 @@ std::vector<Refusal> GuestProcess::take_refusals() {
 
 GuestCounters GuestProcess::counters() const {
   const Status& status = state_->shared.status;
+  const LayerStatus& layer = state_->shared.undo.layer;
   return {.dirty_bytes = status.dirty_pages.load() * kPageSize,
           .faults = status.faults.load(),
           .blocked = Duration(status.blocked_ns.load()),
@@ -374,7 +375,10 @@ GuestCounters GuestProcess::counters() const {
           .neglects_clients = status.neglects_clients.load() != 0,
           .heap_used_bytes = status.heap.used_bytes.load(),
           .failed_allocations = status.heap.refusals.load(),
-          .peer_table = status.peer_table.load()};
+          .peer_table = status.peer_table.load(),
+          .idle_turns = layer.idle_turns.load(),
+          .files_used_bytes = layer.files_used_bytes.load(),
+          .files_capacity_bytes = layer.files_capacity_bytes.load()};
 }
 
 }  // namespace ccr::channel

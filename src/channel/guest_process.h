@@ -83,6 +83,9 @@ struct GuestCounters {
   uint64_t heap_used_bytes = 0;  // at its last checkpoint; these two are 0 too before 0.4
   uint64_t failed_allocations = 0;
   uint64_t peer_table = 0;  // for read_peer
+  uint64_t idle_turns = 0;  // these three are as in LayerStatus
+  uint64_t files_used_bytes = 0;
+  uint64_t files_capacity_bytes = 0;
 };
 
 // One slot for each page of the image, all 0 at first. Any thread may hold it, and use std::atomic_ref.

@@ -9,6 +9,7 @@
 #include "channel/errand.h"
 #include "channel/refusal.h"
 #include "codec/diff.h"
+#include "channel/layer_status.h"
 
 namespace ccr::channel {
 
@@ -222,6 +223,7 @@ struct UndoLog {
   DirtyPage dirty[kOldPoolPages];
   uint32_t has_placings;             // from version 2
   alignas(64) RefusalRing refusals;  // from version 3; no part of the log, but here was room
+  alignas(64) LayerStatus layer;     // likewise
   union alignas(kPageSize) {
     Pool pool;
     uint8_t old_sheets[kOldPoolPages][kPageSize];  // one for each dirty page

@@ -112,7 +112,9 @@ void GuestDriver::take_piece(const OpenEpoch::Piece& piece, codec::Effort effort
 
 void GuestDriver::take_chunks(protocol::Primary& primary, Time now) {
   guest_->stay_awake();
-  rework_.on_look(epoch_.has_work() || guest_->counters().in_callback, now);
+  const channel::GuestCounters counters = guest_->counters();
+  rework_.on_look(epoch_.has_work() || counters.in_callback, now);
+  rework_.on_idle_turns(counters.idle_turns);
   const codec::Checks checks = primary.dispute().is_open() ? codec::Checks::kLeftOut : codec::Checks::kSent;
   while (!garbled_ && (primary.has_room() || primary.stopping())) {
     codec::Effort effort = throttle_.effort(now);

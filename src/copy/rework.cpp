@@ -20,6 +20,10 @@ void Rework::on_look(bool is_working, Time now) {
   if (is_working) worked_ += now - before;
 }
 
+void Rework::on_idle_turns(uint64_t total) {
+  if (std::exchange(idle_turns_, total) != total) worked_ = {};
+}
+
 void Rework::on_entry(protocol::Index index, bool ends_epoch) {
   ++entries_;
   if (!ends_epoch) return;

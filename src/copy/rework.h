@@ -14,12 +14,14 @@ class Rework {
  public:
   // `is_working`: the guest is in a callback, or its chunks wait. Either way an epoch's end will follow.
   void on_look(bool is_working, Time now);
+  void on_idle_turns(uint64_t total);  // a failover need not spin again for as long
   void on_entry(protocol::Index index, bool ends_epoch);
   void on_released(protocol::Index index, Time now);
 
   std::optional<std::string> why_slow(Time now) const;
 
  private:
+  uint64_t idle_turns_ = 0;
   std::optional<Time> looked_;
   Duration worked_{};  // on the open epoch
   uint64_t entries_ = 0;

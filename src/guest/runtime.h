@@ -48,6 +48,8 @@ class Runtime {
   void blame(ConnectionId connection);  // for a crash in the rest of this callback
   uint64_t end_of_taken_input() const { return end_of_taken_input_; }  // in the ring
   bool is_epoch_wanted() const;  // output waits for its end, or the host does
+  // Its age counts from now, unless something waits for its end.
+  void renew_epoch() { epoch_.opened = epoch_.awaited ? epoch_.opened : now_; }
 
  private:
   struct Dials {

@@ -39,7 +39,7 @@ constexpr Filter kFilter = [] {
   filter.allow_with(SYS_madvise, 2, MADV_POPULATE_WRITE);
   filter.allow_with(SYS_madvise, 2, MADV_POPULATE_READ);
   filter.allow_with(SYS_ioctl, 1, UFFDIO_REGISTER);
-  filter.allow_with(SYS_mprotect, 3, kOwnCallMark);
+  for (const int call : {SYS_mprotect, SYS_setitimer}) filter.allow_with(call, 3, kOwnCallMark);
   filter.allow_with(SYS_lseek, 0, channel::kImageFd);
 
   // The log, and what leaves nothing behind.

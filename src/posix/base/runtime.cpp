@@ -126,6 +126,11 @@ void blame(Suspect suspect) {
 }
 
 bool is_epoch_wanted() { return guest::runtime().is_epoch_wanted(); }
+void keep_idle_epoch_open() {
+  guest::runtime().renew_epoch();
+  guest::count(layer_status().idle_turns);
+}
+
 void blame(ConnectionId connection) { guest::runtime().blame(connection); }
 
 Duration hang_limit() {

@@ -45,6 +45,13 @@ struct Scratch {
   int fruitless_polls;
   Duration input_until;  // input goes before busy threads
 
+  // For threads/spinning.cpp.
+  int idle_calls;          // in this turn, each by its weight
+  bool was_sampled;        // this turn has ended by a preemption,
+  bool sample_spins;       // at what looks like a loop that waits
+  bool epoch_has_work;     // a thread that does not spin has run in it
+  Duration idle_since;     // or 0
+
   // For threads/requests.cpp.
   int open_requests;
   uint64_t refusals_seen;    // of memory, as the current thread began its turn

@@ -14,6 +14,8 @@
 #include "posix/threads/loose_ends.h"
 #include "posix/threads/requests.h"
 #include "posix/threads/scheduler.h"
+#include "posix/threads/spinning.h"
+#include "posix/fork/child.h"
 
 namespace ccr::posix {
 namespace {
@@ -38,8 +40,10 @@ void run_threads() {
 }
 
 void handle_input() {
+  note_input();
   give_request_to_ready_threads();
   run_threads();
+  schedule_next_turn();
 }
 
 bool is_inputs_turn() { return runtime::has_input() && now() < scratch().input_until; }
@@ -78,6 +82,7 @@ void start_program() {
   end_all_requests();
   drop_ready_mappings();
   note_started();
+  schedule_next_turn();
 }
 
 }  // namespace
@@ -118,6 +123,8 @@ void ccr_on_close(ccr_conn connection) {
 void ccr_on_timer() {
   run_threads();
   if (has_busy_threads() && !is_inputs_turn()) give_busy_thread_a_turn();
+  end_timer_callback();
+  schedule_next_turn();
 }
 
 void ccr::guest::layer::on_event(const Event& event) {
@@ -138,6 +145,12 @@ bool ccr::guest::layer::has_loose_ends() { return posix::has_loose_ends(); }
 void ccr::guest::layer::tie_loose_ends() {
   posix::tie_loose_ends();
   finish_turn();
+  schedule_next_turn();
+}
+
+void ccr::guest::layer::before_close() {
+  scratch().epoch_has_work = false;
+  keep_childs_snapshot();
 }
 
 void ccr::guest::layer::on_resume() {

@@ -10,6 +10,7 @@
 #include "posix/entry/layer_stack.h"
 #include "posix/threads/scheduler.h"
 #include "posix/threads/signals.h"
+#include "posix/threads/spinning.h"
 
 // NOLINTBEGIN(bugprone-reserved-identifier): ccr-guest.ld has these names
 extern "C" const char __ccr_variants[], __ccr_variants_end[], __ccr_libc_end[];
@@ -73,8 +74,8 @@ void on_system_call(int signal, siginfo_t* info, void* context) {
 }
 
 // The tracker and the checkpointer never work on a stack that is state.
-void on_tick(int /*signal*/, siginfo_t* /*info*/, void* context) {
-  if (!is_slice_over()) scratch().ticks_left = scratch().ticks_left - 1;
+void on_tick(int signal, siginfo_t* /*info*/, void* context) {
+  if (!is_slice_over()) scratch().ticks_left = signal == SIGALRM ? 0 : scratch().ticks_left - 1;
   auto& interrupted = *static_cast<ucontext_t*>(context);
   const greg_t* registers = interrupted.uc_mcontext.gregs;
   if (is_slice_over() && !scratch().in_layer && runtime::is_state(registers[REG_RSP]) &&
@@ -97,10 +98,11 @@ void run_handlers_keeping_lines(Thread& self) {
 // The thread may be between a store's check and the store, and the epoch may end before it goes on. So it
 // takes along the lines that were checked. No instrumented store comes before the first step, or after the
 // last.
-void preempt() {
+void preempt(const Registers& registers) {
   const std::span<const uintptr_t> checked = runtime::checked_lines();
   Thread& self = current_thread();
   self.checked_lines.assign(checked.begin(), checked.end());
+  sample_registers(registers);
   give_way();
   if (self.interrupted) run_handlers_keeping_lines(self);
   runtime::check_lines_again(self.checked_lines);
@@ -118,7 +120,7 @@ void handle(int signal, void (*handler)(int, siginfo_t*, void*), int flags) {
 // Returns whether the CPU on which the thread goes on has AVX-512, which `--without-cpu` may have waived.
 extern "C" bool ccr_posix_enter(Registers* registers) {
   if (scratch().call == kTick) {
-    preempt();
+    preempt(*registers);
   } else {
     scratch().registers = registers;
     registers->rax = dispatch(scratch().call, registers->arguments);
@@ -134,7 +136,7 @@ void set_traps() {
   scratch().ticks_left = INT32_MAX;
   guest::handle_signals();
   handle(SIGSYS, on_system_call, SA_NODEFER);
-  handle(SIGPROF, on_tick, SA_RESTART);
+  for (const int signal : {SIGPROF, SIGALRM}) handle(signal, on_tick, SA_RESTART);
   const itimerval ticks{kTickInterval, kTickInterval};
   guest::require(guest::system_call(SYS_setitimer, ITIMER_PROF, &ticks, nullptr), "start its timer");
   guest::trap_programs_calls();

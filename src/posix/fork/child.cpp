@@ -264,8 +264,7 @@ void resume_as_child() {
 
 }  // namespace ccr::posix
 
-void ccr::guest::layer::before_close() {
-  using namespace posix;
+void ccr::posix::keep_childs_snapshot() {
   if (child == nullptr || snapshot::bring_up_to_date() || (child->signals & set_of(SIGKILL)) != 0) return;
   signal_child(killed(Reason::kSnapshotLost));
   want_timer(kAtOnce);

@@ -351,9 +351,12 @@ void define_mapping_calls() {
   define(SYS_mprotect, protect);
   define(SYS_madvise, advise);
   define(SYS_msync, sync_mapping);
-  for (const int call : {SYS_mlock, SYS_mlock2, SYS_mlockall})
-    define(call, [] { return refuse(EPERM, Reason::kMissingCall); });
-  for (const int call : {SYS_munlock, SYS_munlockall}) define(call, [] { return 0; });
+  // Whether a page is in memory is the host's business, and would not outlast a failover.
+  for (const int call : {SYS_mlock, SYS_mlock2, SYS_munlock, SYS_munlockall}) define(call, [] { return 0; });
+  define(SYS_mlockall, [](int flags) {
+    constexpr int kWhich = MCL_CURRENT | MCL_FUTURE;
+    return (flags & kWhich) != 0 && (flags & ~(kWhich | MCL_ONFAULT)) == 0 ? 0 : -EINVAL;
+  });
 }
 
 }  // namespace ccr::posix

@@ -73,8 +73,9 @@ long get_affinity(int /*thread*/, size_t size, uint64_t* cpus) {
   return sizeof *cpus;
 }
 
+// A server names the cores of the machine that it was set up for. Its threads take turns on one all the same.
 long set_affinity(int /*thread*/, size_t size, const uint8_t* cpus) {
-  return size != 0 && (*cpus & 1) != 0 ? 0 : refuse(EINVAL, Reason::kMissingCall);
+  return std::any_of(cpus, cpus + size, std::identity()) ? 0 : -EINVAL;
 }
 
 long get_cpu(unsigned* cpu, unsigned* node) {

@@ -34,7 +34,6 @@ std::span<Followed> followed() { return {scratch().followed, scratch().followed_
 Followed& record_of(const Thread& thread) {
   return *std::ranges::find(followed(), &thread, &Followed::thread);
 }
-bool owes_answer(const Thread& thread) { return std::ranges::count(unanswered(), thread.client) != 0; }
 bool is_passed_over(uint16_t place) { return now() < respites[place].until; }
 
 void pass_over(uint16_t place) {
@@ -113,6 +112,8 @@ class Hold {
 };
 
 }  // namespace
+
+bool owes_answer(const Thread& thread) { return std::ranges::count(unanswered(), thread.client) != 0; }
 
 void note_unanswered(ConnectionId client) {
   if (is_outbound(client) || scratch().unanswered_count == std::size(scratch().unanswered)) return;

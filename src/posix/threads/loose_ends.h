@@ -9,6 +9,7 @@ namespace ccr::posix {
 
 void note_unanswered(ConnectionId client);
 void note_answered(ConnectionId client);
+bool owes_answer(const Thread& thread);  // to the client whose input it last had
 
 // For the current thread, whose request ends here if it has one.
 void follow_wait(Moment deadline);

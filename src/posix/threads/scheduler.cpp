@@ -3,6 +3,7 @@
 #include "posix/threads/clocks.h"
 #include "posix/threads/loose_ends.h"
 #include "posix/threads/requests.h"
+#include "posix/threads/spinning.h"
 
 namespace ccr::posix {
 namespace {
@@ -30,7 +31,10 @@ void run(Thread& thread) {
   if (thread.thread_pointer != own_pointer) set_thread_pointer(thread.thread_pointer);
   if (thread.around_turn != nullptr) thread.around_turn();
   const int ticks_left = scratch().ticks_left;
-  thread.context = switch_to(thread.context);
+  {
+    const TurnWatch watch(thread);
+    thread.context = switch_to(thread.context);
+  }
   if (scratch().ticks_left != ticks_left) thread.ticks += ticks_left - scratch().ticks_left;
   if (thread.around_turn != nullptr) thread.around_turn();
   if (thread.thread_pointer != own_pointer) set_thread_pointer(own_pointer);
@@ -48,7 +52,6 @@ void run_slice(int ticks, Moment end) {
     run(*ready.pop_front());
     if (is_slice_over()) busy.take_all_from(ready);
   }
-  if (!is_idle()) want_timer(kAtOnce);
 }
 
 void leave() { scratch().scheduler_stack = switch_to(scratch().scheduler_stack); }
@@ -89,6 +92,10 @@ void run_busy_thread() {
 
 bool has_busy_threads() { return !busy.empty() && !are_stopped; }
 bool is_idle() { return (busy.empty() && yielded.empty()) || are_stopped; }
+void schedule_next_turn() {
+  if (!is_idle()) want_timer(next_turn());
+}
+
 void stop_all_threads() { are_stopped = true; }
 
 void stop_thread(Thread& thread) {
@@ -141,6 +148,7 @@ long block(Moment deadline, Awaited awaited) {
 }
 
 void yield() {
+  note_idle_call(IdleCall::kYield);
   end_request(current_thread());
   if (has_scheduler()) wait_in(yielded);
 }
@@ -159,6 +167,7 @@ void end_current_thread() {
 }
 
 void note_time(Moment time) {
+  note_idle_call(IdleCall::kClock);
   if (is_in_busy_slice() && time >= scratch().slice_end) scratch().ticks_left = 0;
 }
 
@@ -168,6 +177,7 @@ void note_fruitless_call() {
 }
 
 void note_empty_poll() {
+  note_idle_call(IdleCall::kPoll);
   if (++scratch().fruitless_polls >= kPollsBeforeYield) yield();
 }
 

@@ -11,6 +11,7 @@ namespace ccr::posix {
 void give_request_to_ready_threads();
 void run_ready_threads();
 void run_busy_thread();
+void schedule_next_turn();  // last in each that has run a thread
 bool has_busy_threads();
 bool is_idle();
 void stop_thread(Thread& thread);  // another, for good

@@ -34,6 +34,17 @@ struct Registers {
 
 enum class Awaited : uint8_t { kOther, kClients, kLock, kTime };  // the second is a socket or an epoll
 
+// What spinning.h has learnt of a thread.
+struct Habits {
+  bool is_restless = false;  // its last turn ended without a wait
+  bool needs_timer = false;  // it has spun until it was preempted
+  bool has_spun_unasked = false;  // with no request
+  uint8_t spin_score = 0;
+  uint8_t next_sample = 0;
+  Duration turn{};
+  uint32_t samples[8] = {};  // hashes of its registers, at its last preemptions
+};
+
 struct Thread final : Allocated, Alarm {
   enum class State : uint8_t { kRunnable, kBlocked, kStopped, kEnded };
 
@@ -57,6 +68,7 @@ struct Thread final : Allocated, Alarm {
   ConnectionId client = kNoConnection;
   uint64_t timely_input_end = 0;  // once its wait for clients is due: where the input ended then
   Duration cpu_time{};
+  Habits habits;
 
   int id = 0;
   int64_t ticks = 0;

@@ -1,0 +1,122 @@
+#include "posix/threads/spinning.h"
+
+#include <sys/time.h>
+
+#include "guest/image.h"
+#include "posix/base/runtime.h"
+#include "posix/threads/loose_ends.h"
+#include "posix/threads/requests.h"
+#include "posix/threads/scheduler.h"
+
+namespace ccr::posix {
+namespace {
+
+// A turn doubles while its thread works. The second bounds it while a client waits.
+constexpr Duration kShortestTurn = 15us, kLongestTurnBeforeReply = 60us, kLongestTurn = 480us;
+constexpr timeval kRetryInterval{0, 50};  // for a thread that could not be stopped where it was
+// A sample may miss the `pause`, so a few that do must not end the guess.
+constexpr int kScoreOfASpin = 4, kHighestScore = 16;
+// A nap is a small share of the time since the last work, so a short wait on the clock stays exact.
+constexpr int kIdleTimePerNap = 16;
+constexpr Duration kShortestNap = 50us, kLongestNap = 250us;
+
+Duration machine_time() { return guest::monotonic_now().time_since_epoch(); }
+
+// The timer on CPU time has the grain of Linux's tick.
+void set_real_timer(Duration length) {
+  const itimerval timer{length != 0ns ? kRetryInterval : timeval{}, as_timeval(length)};
+  guest::system_call(SYS_setitimer, ITIMER_REAL, &timer, nullptr, guest::kOwnCallMark);
+}
+
+// These take long, so an interrupt mostly comes just after one.
+bool follows_waiting_instruction(uintptr_t instruction) {
+  constexpr std::string_view kPause = "\xf3\x90", kReadCycles = "\x0f\x31", kReadCyclesAndCore = "\x0f\x01\xf9";
+  const size_t size = std::min(instruction % kPageSize, kReadCyclesAndCore.size());
+  const std::string_view before(reinterpret_cast<const char*>(instruction - size), size);
+  return before.ends_with(kPause) || before.ends_with(kReadCycles) || before.ends_with(kReadCyclesAndCore);
+}
+
+uint32_t hash_of(const Registers& registers) {
+  uint64_t hash = registers.stack_pointer;
+  const auto add = [&hash](long value) { hash = (std::rotl(hash, 29) ^ value) * 0x9e3779b97f4a7c15; };
+  for (const long value : registers.arguments) add(value);
+  for (const long value : {registers.rax, registers.rcx, registers.r11, registers.rbx, registers.rbp,
+                           registers.r12, registers.r13, registers.r14, registers.r15})
+    add(value);
+  return hash >> 32;
+}
+
+Duration turn_of(const Habits& habits) {
+  const bool is_awaited = has_loose_ends() || has_open_requests() || runtime::later_input() != runtime::Waiting::kNothing;
+  return std::clamp(habits.turn, kShortestTurn, is_awaited ? kLongestTurnBeforeReply : kLongestTurn);
+}
+
+}  // namespace
+
+TurnWatch::TurnWatch(Thread& thread) : thread_(thread) {
+  const Habits& habits = thread.habits;
+  if (!habits.is_restless && !habits.needs_timer) [[likely]] {
+    scratch().was_sampled = false;
+    return;
+  }
+  scratch().idle_calls = 0;
+  scratch().was_sampled = false;
+  is_timed_ = !scratch().is_child && (habits.needs_timer || is_in_busy_slice());
+  if (is_timed_) set_real_timer(turn_of(habits));
+  began_ = machine_time();
+}
+
+bool TurnWatch::has_spun() const {
+  if (scratch().was_sampled && scratch().sample_spins) return true;
+  return began_ != 0ns && 1us * scratch().idle_calls >= machine_time() - began_;
+}
+
+TurnWatch::~TurnWatch() {
+  Habits& habits = thread_.habits;
+  const bool is_restless = thread_.state == Thread::State::kRunnable;
+  const bool spins = is_restless && has_spun();
+  if (is_timed_) set_real_timer(0ns);
+  if (habits.is_restless != is_restless) habits.is_restless = is_restless;
+  if (!is_restless) [[likely]] {
+    scratch().epoch_has_work = true;
+    scratch().idle_since = 0ns;
+    return;
+  }
+  habits.spin_score = std::clamp(habits.spin_score + (spins ? kScoreOfASpin : -1), 0, kHighestScore);
+  habits.turn = spins ? kShortestTurn : std::clamp(2 * habits.turn, kShortestTurn, kLongestTurn);
+  if (habits.spin_score == 0) {
+    scratch().epoch_has_work = true;
+    scratch().idle_since = 0ns;
+  }
+  if (!spins) return;
+  habits.needs_timer |= is_slice_over();
+  habits.has_spun_unasked |= !thread_.has_request;
+  // Any other thread that spins in a request may be hanging, which must be undone.
+  if (thread_.has_request && habits.has_spun_unasked && !owes_answer(thread_) && can_others_serve())
+    end_request(thread_);
+}
+
+// A loop that only reads has few states, so its registers come again.
+void sample_registers(const Registers& registers) {
+  Habits& habits = current_thread().habits;
+  const uint32_t sample = hash_of(registers);
+  const bool repeats = std::ranges::count(habits.samples, sample) != 0;
+  if (!repeats) habits.samples[habits.next_sample++ % std::size(habits.samples)] = sample;
+  scratch().was_sampled = true;
+  scratch().sample_spins = repeats || follows_waiting_instruction(registers.instruction);
+}
+
+Moment next_turn() {
+  if (scratch().idle_since == 0ns) return kAtOnce;
+  const Duration nap = std::min((machine_time() - scratch().idle_since) / kIdleTimePerNap, kLongestNap);
+  return nap < kShortestNap ? kAtOnce : after(nap);
+}
+
+// Nobody has seen what an epoch with no input and no output holds, so a failover may lose it at any age.
+void end_timer_callback() {
+  if (is_idle()) return;
+  if (scratch().idle_since == 0ns) scratch().idle_since = machine_time();
+  if (!scratch().epoch_has_work) runtime::keep_idle_epoch_open();
+}
+
+}  // namespace ccr::posix

@@ -1,0 +1,38 @@
+// Threads that wait by spinning. Nothing says that a loop is a wait, so the scheduler guesses from how its
+// turns end. A spinner's turns are short, and while all threads spin the guest naps, and closes no epoch. A
+// wrong guess costs time, and never state that anybody has seen. journal/spinning.md has the reasons.
+#pragma once
+
+#include "posix/threads/thread.h"
+
+namespace ccr::posix {
+
+// Lasts for one turn of a thread, on the scheduler's stack.
+class TurnWatch {
+ public:
+  explicit TurnWatch(Thread& thread);
+  TurnWatch(const TurnWatch&) = delete;
+  TurnWatch& operator=(const TurnWatch&) = delete;
+  ~TurnWatch();
+
+ private:
+  bool has_spun() const;
+
+  Thread& thread_;
+  Duration began_{};  // or 0, for a thread that has only ever waited properly
+  bool is_timed_ = false;
+};
+
+// For the current thread.
+void sample_registers(const Registers& registers);  // as it is preempted
+enum class IdleCall : uint8_t { kClock = 1, kPoll = 4, kYield = 8 };  // by the microseconds that each excuses
+inline void note_idle_call(IdleCall call) {
+  scratch().idle_calls = std::min(scratch().idle_calls, INT32_MAX / 2) + static_cast<int>(call);
+}
+
+// For callbacks.
+inline void note_input() { scratch().idle_since = 0ns; }
+Moment next_turn();  // of threads that still want to run
+void end_timer_callback();
+
+}  // namespace ccr::posix

@@ -1,0 +1,70 @@
+// Servers whose threads wait by spinning. tests/posix/spin-speed times them.
+#include <gmock/gmock.h>
+
+#include "tests/posix/server_host.h"
+
+namespace ccr::testing {
+namespace {
+
+class Spinning : public ::testing::TestWithParam<std::string> {
+ protected:
+  void exchange_lines(int count) {
+    for (std::string& reply = host_.received[ServerHost::kClient]; count-- > 0; reply.clear()) {
+      host_.tell("\n");
+      host_.run_until([&] { return reply.ends_with('\n'); });
+      ASSERT_EQ(reply, std::to_string(++lines_) + "\n");
+    }
+  }
+
+  // Far more turns than the longest epoch has.
+  void await_turns_with_no_epoch() {
+    constexpr uint64_t kTurns = 500;
+    uint64_t epochs = 0, turns = 0;
+    host_.run_until([&] {
+      const uint64_t now = host_.guest().counters().idle_turns;
+      if (std::exchange(epochs, host_.epochs) != host_.epochs || turns == 0) turns = now;
+      return now >= turns + kTurns;
+    });
+  }
+
+  ServerHost host_{{.program = kServer, .arguments = {"", "stages_" + GetParam()}}};
+  int lines_ = 0;
+};
+
+TEST_P(Spinning, AnIdleServerClosesNoEpochsAndLosesNothing) {
+  for (int round = 0; round < 2; ++round) {
+    exchange_lines(100);
+    await_turns_with_no_epoch();
+    host_.fail_over_at_rest();
+  }
+  exchange_lines(1);
+}
+
+// With turns as long as Linux's tick, each line would cost a spinner milliseconds.
+TEST_P(Spinning, ALineCostsLittleCpu) {
+  exchange_lines(20);
+  std::vector<Duration> costs;
+  for (int line = 0; line < 101; ++line) {
+    const Duration before = host_.guest().counters().busy;
+    exchange_lines(1);
+    costs.push_back(host_.guest().counters().busy - before);
+  }
+  std::ranges::sort(costs);
+  EXPECT_LT(costs[costs.size() / 10], 1ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(Waits, Spinning, ::testing::Values("pause", "load", "clock", "poll", "yield"),
+                         [](const auto& info) { return info.param; });
+
+TEST(Pinning, SucceedsOnAnyCore) {
+  ServerHost host;
+  EXPECT_EQ(host.play("pin_and_lock"),
+            "sched_setaffinity(0, sizeof cores, &cores) = EINVAL\n"
+            "sched_setaffinity(0, sizeof cores, &cores) = 0\n"
+            "mlockall(MCL_CURRENT | MCL_FUTURE) = 0\n"
+            "mlockall(MCL_ONFAULT) = EINVAL\n");
+  EXPECT_THAT(host.refusals(), ::testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace ccr::testing
