@@ -74,6 +74,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The heap of {{ $labels.workload }} is {{ $value | humanizePercentage }} full"}
 
+      - alert: CcrFilesNearlyFull
+        expr: max by (cluster, workload) (ccr_primary_files_used_bytes / ccr_primary_files_capacity_bytes) > 0.8
+        labels: {severity: warning}
+        annotations: {summary: "The files of {{ $labels.workload }} take {{ $value | humanizePercentage }} of their room"}
+
       - alert: CcrArchiveLags
         expr: max by (cluster, workload) (ccr_primary_late_archives) > 0
         labels: {severity: warning}

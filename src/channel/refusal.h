@@ -51,6 +51,7 @@ struct alignas(8) Refusal {
     kAwaitsPeer,
     kFileReplaced,  // by --file; its number in the bundle
     kNoRoomForZones,
+    kTrimmed,  // has a call
   };
 
   Reason reason;
@@ -64,7 +65,7 @@ struct alignas(8) Refusal {
     using enum Reason;
     return reason == kMemory || reason == kFilesFull || reason == kNoRoomForChild ||
            reason == kNoDescriptor || reason == kNewProcess || reason == kSecondChild ||
-           reason == kSharedWithChild || (reason == kSharedLibrary && detail != 2) ||
+           reason == kSharedWithChild || reason == kTrimmed || (reason == kSharedLibrary && detail != 2) ||
            ((reason == kMissingCall || reason == kMissingVariant || reason == kNotInChild) &&
             is_for_a_file());
   }

@@ -19,6 +19,8 @@ constexpr size_t kParallelChecks = 64;
 constexpr Duration kFailoverLimit = 3s;
 constexpr Duration kPollInterval = 100ms;
 
+bool has_main(const Blueprint& blueprint) { return blueprint.spec.streams == protocol::StreamKind::kPaced; }
+
 // A record in etcd may be all that is left of a create that was cut short, or of a delete that etcd forgot.
 Result<> check_running(const Cluster& cluster, const protocol::Spec& spec) {
   for (const Time limit = Clock::now() + kFailoverLimit;; CCR_TRY(cluster.pause(kPollInterval))) {
@@ -109,6 +111,8 @@ class ApplyCommand : public Command {
                   "Also upgrade the workloads whose program, arguments or files differ");
     app->add_flag("--reload-files", reload_files_, "With --upgrade: also all others that have a file")
         ->needs("--upgrade");
+    app->add_flag("--restart", restart_, "With --upgrade: restart those with a main, one at a time")
+        ->needs("--upgrade");
     app->add_flag("-y,--yes", yes_, "Do not ask before --prune deletes");
     add_number(*app, "--parallel", parallel_, 1, 256, "How many workloads start at once (16)");
     declare_absent_hosts_flag(*app, absent_hosts_);
@@ -132,10 +136,12 @@ class ApplyCommand : public Command {
     const size_t skipped = std::erase_if(
         wanted, [&](const Blueprint& one) { return listing.find_unreadable(one.spec.name) != nullptr; });
     const FleetPlan plan =
-        plan_fleet(wanted, running, CCR_TRY(read_files_notes(*cluster.directory)), upgrades());
+        plan_fleet(wanted, running, CCR_TRY(read_files_notes(*cluster.directory)), upgrades(), restart_);
     for (const std::string& name : plan.uncompared)
       note(fmt::format("warning: it is not known which files {} was given, so they were not compared", name));
     CCR_TRY(check_ports(plan, running));
+    if (const auto server = std::ranges::find_if(plan.outdated, has_main); server != plan.outdated.end() && !restart_)
+      return fail("{} has a main, so to upgrade it closes its connections, and needs --restart", server->spec.name);
     if (dry_run_ && absent_hosts_ == AbsentHosts::kForget) absent_hosts_ = AbsentHosts::kIgnoreOnce;
     CCR_TRY(check_unclaimed(cluster, plan.missing, absent_hosts_));
     show(plan, running);
@@ -182,7 +188,7 @@ class ApplyCommand : public Command {
           fmt::join(spec.argv, " "));
     }
     for (const Blueprint& blueprint : plan.outdated)
-      say("upgrade {}: {}", blueprint.spec.name, fmt::join(blueprint.spec.argv, " "));
+      say("{} {}: {}", has_main(blueprint) ? "restart" : "upgrade", blueprint.spec.name, fmt::join(blueprint.spec.argv, " "));
     for (const Change& change : plan.changes) {
       const protocol::Spec& spec = *std::ranges::find(running, change.values.name, &protocol::Spec::name);
       say("set {}: {}", spec.name, describe_differences(spec, change.applied_to(spec)));
@@ -215,16 +221,17 @@ class ApplyCommand : public Command {
     });
   }
 
-  // The first goes alone, so that a bad program pauses only one. None begins after a failure.
+  // The first goes alone, so that a bad program pauses only one, and so does each restart. None begins after a failure.
   Result<> upgrade(const Cluster& cluster, std::span<const Blueprint> outdated,
                    const std::vector<protocol::Spec>& running) const {
     const auto upgrade_one = [&](size_t index) {
       const Blueprint& wanted = outdated[index];
       return upgrade_workload(cluster, *std::ranges::find(running, wanted.spec.name, &protocol::Spec::name),
-                              wanted);
+                              wanted, {.restarts = has_main(wanted)});
     };
     for (size_t count = 1; !outdated.empty();
          count = std::min({parallel_, kParallelUpgrades, outdated.size()})) {
+      if (std::ranges::any_of(outdated.first(count), has_main)) count = 1;
       CCR_TRY(run_jobs(count, count, cluster.stop, upgrade_one));
       outdated = outdated.subspan(count);
     }
@@ -246,6 +253,7 @@ class ApplyCommand : public Command {
   bool prune_ = false;
   bool upgrade_ = false;
   bool reload_files_ = false;
+  bool restart_ = false;
   bool yes_ = false;
   size_t parallel_ = 16;
 };

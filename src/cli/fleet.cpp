@@ -54,11 +54,12 @@ Result<Blueprint> read_workload(const std::string& name, const toml::table& tabl
 
 // Files that are not known may hold a credential that has been withdrawn, so they count as changed.
 void plan_change(const protocol::Spec& running, const std::string& files_hash, const Blueprint& wanted,
-                 Upgrades upgrades, FleetPlan& plan) {
+                 Upgrades upgrades, bool may_restart, FleetPlan& plan) {
   std::set<std::string> changed = differences(running, wanted.spec);
   const std::string wanted_hash = wanted.users_files_hash();
   if (wanted_hash != files_hash || (!wanted_hash.empty() && upgrades == Upgrades::kAlsoAllWithFiles)) {
-    if (files_hash.empty() && upgrades != Upgrades::kAlsoAllWithFiles && !wanted.can_save()) {
+    if (files_hash.empty() && upgrades != Upgrades::kAlsoAllWithFiles && !wanted.can_save() &&
+ !(may_restart && wanted.spec.streams == protocol::StreamKind::kPaced)) {
       plan.uncompared.push_back(running.name);
     } else {
       changed.emplace("file");
@@ -118,7 +119,7 @@ Result<std::vector<Blueprint>> read_fleet(const Path& file) {
 }
 
 FleetPlan plan_fleet(const std::vector<Blueprint>& wanted, const std::vector<protocol::Spec>& running,
-                     const std::vector<directory::FilesNote>& files, Upgrades upgrades) {
+                     const std::vector<directory::FilesNote>& files, Upgrades upgrades, bool may_restart) {
   std::map<std::string, protocol::Spec> unmatched;
   for (const protocol::Spec& spec : running) unmatched[spec.name] = spec;
   FleetPlan plan;
@@ -127,7 +128,7 @@ FleetPlan plan_fleet(const std::vector<Blueprint>& wanted, const std::vector<pro
     if (match.empty()) {
       plan.missing.push_back(blueprint);
     } else {
-      plan_change(match.mapped(), files_hash_in(files, match.mapped()), blueprint, upgrades, plan);
+      plan_change(match.mapped(), files_hash_in(files, match.mapped()), blueprint, upgrades, may_restart, plan);
     }
   }
   for (const auto& [name, spec] : unmatched) plan.unlisted.push_back(spec);

@@ -8,6 +8,8 @@
 #include "cli/flags.h"
 #include "cli/terminal.h"
 #include "cli/upgrade.h"
+#include "cli/guest_files.h"
+#include "base/units.h"
 
 namespace ccr::cli {
 namespace {
@@ -72,43 +74,82 @@ class SignalCommand : public ClusterCommand {
   control::Upgrade how_;
 };
 
+// As for scp, a colon after a slash is part of a local name.
+bool names_guest_file(const std::string& text) { return text.find(':') < text.find('/'); }
+
 class CopyCommand : public ClusterCommand {
  public:
   CLI::App* declare(CLI::App& parent) override {
-    CLI::App* app = add_command(parent, "cp", "Copy a file of a program with a main",
-                                "  ccr cp kv:dump.rdb .\n  ccr cp broker:/var/log/broker.log - | tail");
-    required(add_parsed(
-        *app, "SOURCE", "NAME:FILE", "A workload and its file", [this](const std::string& text) -> Result<> {
-          const size_t colon = text.find(':');
-          if (colon == std::string::npos)
-            return fail("'{}' is not NAME:FILE; files are only copied out of a workload", text);
-          name_ = text.substr(0, colon);
-          path_ = colon + 1 < text.size() ? text.substr(colon + 1) : ".";
-          return check_name(name_);
-        }));
-    required(add_path(*app, "LOCAL", target_, "FILE", "A file, a folder, or - for standard output"));
+    CLI::App* app = add_command(parent, "cp", "Copy a file from or to a program with a main",
+                                "  ccr cp kv:dump.rdb .\n  ccr cp broker:/var/log/broker.log - | tail\n"
+                                "  ccr cp --follow --trim desk:journal /data/journal\n"
+                                "  ccr cp limits.new desk:/etc/limits");
+    required(app->add_option("SOURCE", source_, "NAME:FILE, or a local file")->type_name(""));
+    required(app->add_option("TARGET", target_, "A local file or folder, - for standard output, or NAME:FILE")
+                 ->type_name(""));
+    app->add_flag("-f,--follow", follows_, "Keep appending what the program appends, across failovers too");
+    app->add_flag("--trim", trims_, "Free what is copied in the guest, so that the target is its only copy")
+        ->needs("--follow");
+    app->add_flag("--force", is_forced_, "Replace a file that the program has made or changed");
     return app;
   }
 
+  bool takes_shared_keys() const override { return false; }
+
+  Result<> check_usage(const Common& /*common*/) const override {
+    if (!names_guest_file(source_) && !names_guest_file(target_))
+      return fail("neither '{}' nor '{}' is NAME:FILE", source_, target_);
+    if (source_.empty() || target_.empty()) return fail("the path is empty");
+    if (follows_ && !names_guest_file(source_)) return fail("--follow is for a file of the workload's");
+    if (is_forced_ && names_guest_file(source_)) return fail("--force is for a copy into the workload");
+    if (trims_ && target_ == "-") return fail("--trim needs a file, whose bytes it can sync and check");
+    return check_name(remote().substr(0, remote().find(':')));
+  }
+
  private:
+  const std::string& remote() const { return names_guest_file(source_) ? source_ : target_; }
+
   Result<> run_on(const Cluster& cluster) override {
+    name_ = remote().substr(0, remote().find(':'));
+    path_ = remote().substr(name_.size() + 1);
+    if (path_.empty()) path_ = ".";
     const protocol::Record record = CCR_TRY(find_running(cluster, name_));
+    if (!names_guest_file(source_)) return copy_in(cluster, record);
+    if (std::error_code ignored; std::filesystem::is_directory(target_, ignored))
+      target_ = target_ / Path(path_).filename();
+    if (!follows_) return copy_out(cluster, record);
+    const Result<> followed = follow_guest_file(cluster, record, path_, target_, trims_);
+    return followed ? followed : fail("cannot follow {} into {}: {}", source_, target_, followed.error().message);
+  }
+
+  Result<> copy_in(const Cluster& cluster, const protocol::Record& record) {
+    const Bytes contents = CCR_TRY(read_file(source_, control::kMaxProgramSize));
+    if (path_ == "." || path_.ends_with('/')) path_ = path_ / Path(source_).filename();
+    if (const Result<> put = put_guest_file(cluster, record, path_, contents, is_forced_); !put)
+      return fail("cannot write {} of {}: {}", path_, name_, put.error().message);
+    cluster.log_event(name_, fmt::format("was given the file {}, of {}", path_, format_size(contents.size())));
+    return {};
+  }
+
+  Result<> copy_out(const Cluster& cluster, const protocol::Record& record) {
     const Result<Bytes> contents = cluster.host(record.primary.address).guest_file(record.spec.id, path_);
     if (!contents) return fail("cannot read {} of {}: {}", path_, name_, contents.error().message);
-    std::error_code ignored;
-    if (std::filesystem::is_directory(target_, ignored)) target_ /= Path(path_).filename();
     const std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(
         target_ == "-" ? ::fdopen(::dup(STDOUT_FILENO), "w") : std::fopen(target_.c_str(), "we"),
         std::fclose);
     if (file && (contents->empty() || std::fwrite(contents->data(), contents->size(), 1, file.get()) == 1) &&
         std::fflush(file.get()) == 0)
       return {};
-    return fail_errno("cannot write {}", target_.string());
+    return fail_errno("cannot write {}", target_);
   }
 
   std::string name_;
   std::string path_;
-  Path target_;
+  std::string source_;
+  std::string target_;
+  bool follows_ = false;
+  bool trims_ = false;
+  bool is_forced_ = false;
 };
 
 }  // namespace

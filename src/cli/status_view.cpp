@@ -80,6 +80,11 @@ const char* name_of(Survival survival) {
   return survival == Survival::kRack ? "rack" : survival == Survival::kHost ? "host" : "nothing";
 }
 
+bool lacks_room_for_files(const PrimaryReport& report) {
+  return static_cast<double>(report.files_used_bytes) >
+         kNearlyFull * static_cast<double>(report.files_capacity_bytes);
+}
+
 Row workload_row(const WorkloadStatus& status) {
   const PrimaryReport& report = status.report;
   Row row{status.record.spec.name,
@@ -134,6 +139,10 @@ std::vector<std::string> remarks(const WorkloadStatus& status, double unix_now) 
     lines.push_back(fmt::format("the heap is nearly full, with {} of {} in use: see `ccr resize`",
                                 format_size(report.heap_used_bytes),
                                 format_size(status.record.spec.heap_bytes)));
+  }
+  if (lacks_room_for_files(report)) {
+    lines.push_back(fmt::format("its files take {} of their {}: see `ccr cp --follow --trim`, or `ccr resize`",
+                                format_size(report.files_used_bytes), format_size(report.files_capacity_bytes)));
   }
   if (report.failed_allocations > 0)
     lines.push_back(fmt::format("allocations that found no room: {}", report.failed_allocations));
@@ -207,6 +216,7 @@ std::string racks_text(const std::vector<RackStatus>& racks) {
 
 bool is_well(const WorkloadStatus& status) {
   return status.is(State::kProtected) && status.report.waits.long_waits.empty() &&
+         !lacks_room_for_files(status.report) &&
          std::ranges::none_of(status.report.archives, &control::ArchiveReport::is_late);
 }
 
@@ -281,6 +291,7 @@ Json workloads_json(const std::vector<WorkloadStatus>& workloads) {
                   {"port", record.spec.port},
                   {"ports", record.spec.ports()},
                   {"connect", record.spec.destinations},
+                  {"program", {{"name", record.spec.argv.empty() ? "" : record.spec.argv[0]}, {"hash", record.spec.program_hash}}},
                   {"memory_bytes", record.spec.heap_bytes},
                   {"settings", settings_json(record.spec)},
                   {"term", record.term},

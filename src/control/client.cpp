@@ -161,6 +161,12 @@ Result<Bytes> Client::guest_file(protocol::WorkloadId workload, const std::strin
   return contents;
 }
 
+Result<Bytes> Client::file_request(protocol::WorkloadId workload, ByteView request) const {
+  Bytes answer;
+  CCR_TRY(ask<void>({{"request", "file_request"}, {"workload", workload}}, 1min, request, &answer));
+  return answer;
+}
+
 Result<uint64_t> Client::digest(protocol::CopyId copy, uint64_t index) const {
   return ask<uint64_t>({{"request", "digest"}, {"copy", copy}, {"index", index}}, kLongRequestLimit);
 }

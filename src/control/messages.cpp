@@ -42,7 +42,7 @@ CCR_JSON_FIELDS(PrimaryReport, state, reason, in_sync, standby, witness, dirty_b
                 witness_bytes, encoding_us, faults, faults_per_second, dirty_bytes_per_second,
                 wire_bytes_per_second, epochs_per_second, hold_p99_us, guest_pause_p99_us, throttled, resync,
                 upgrade, gateways, loop_stalls, last_failover, waits, guest_busy_share, longest_callback_us,
-                heap_used_bytes, failed_allocations, unprotected_us, holding_us, ended, lags, lag_count,
+                heap_used_bytes, failed_allocations, files_used_bytes, files_capacity_bytes, unprotected_us, holding_us, ended, lags, lag_count,
                 archives, guest_core_wait_share)
 CCR_JSON_FIELDS(CopyReport, member, record, term, index, epoch, complete, progress, primary, problem, follows,
                 spec, complete_at, crashed_lately, awaited, whole)

@@ -137,6 +137,8 @@ struct PrimaryReport {
   uint64_t longest_callback_us = 0;
   uint64_t heap_used_bytes = 0;     // 0 if the guest does not say
   uint64_t failed_allocations = 0;  // since its process started
+  uint64_t files_used_bytes = 0;    // these two are 0 unless its program has a `main`, and is of 0.6 or later
+  uint64_t files_capacity_bytes = 0;
 
   // All that a command or a move can wait for, since long epochs may come and go for ever, and disks be too
   // few.

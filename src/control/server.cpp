@@ -96,6 +96,13 @@ Result<> give_guest_file(net::BlockingLink& link, Handler& handler, protocol::Wo
   return link.send_large(contents);
 }
 
+// To a guest it is a kind of path.
+Result<> pass_file_request(net::BlockingLink& link, Handler& handler, protocol::WorkloadId workload) {
+  CCR_TRY(link.send_json({{"send_program", true}}));
+  const Bytes request = CCR_TRY(link.receive_large(kMaxEventData));
+  return give_guest_file(link, handler, workload, std::string(as_text(request)));
+}
+
 Result<> admit(net::BlockingLink& link, Handler& handler, const Admission& admission) {
   const bool is_repair = admission.source || admission.member.role != protocol::Role::kPrimary;
   if (is_repair) CCR_TRY(handler.check_disk());
@@ -132,6 +139,7 @@ Result<Json> dispatch(net::BlockingLink& link, Handler& handler, const Json& req
   if (name == "keep_log") return as_json(keep_log(link, handler, workload(), request.at("next_offset")));
   if (name == "program") return as_json(give_program(link, handler, request.at("hash")));
   if (name == "guest_file") return as_json(give_guest_file(link, handler, workload(), request.at("path")));
+  if (name == "file_request") return as_json(pass_file_request(link, handler, workload()));
   if (name == "report") {  // it is never worth waiting long for
     return as_json(handler.report(request.at("workload").get<std::optional<protocol::WorkloadId>>()));
   }

@@ -297,6 +297,8 @@ void GuestDriver::report(control::PrimaryReport& report, Time now) {
   report.faults = guest_->counters().faults;
   report.heap_used_bytes = guest_->counters().heap_used_bytes;
   report.failed_allocations = guest_->counters().failed_allocations;
+  report.files_used_bytes = guest_->counters().files_used_bytes;
+  report.files_capacity_bytes = guest_->counters().files_capacity_bytes;
   report.faults_per_second = fault_rate_.per_second();
   report.epochs_per_second = epoch_rate_.per_second();
   report.hold_p99_us = holds_.p99_us(now);

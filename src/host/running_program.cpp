@@ -1,4 +1,5 @@
 #include "host/running_program.h"
+#include "channel/file_request.h"
 
 namespace ccr::host {
 namespace {
@@ -28,7 +29,14 @@ Result<> signal_program(const CopyRef& primary, uint32_t number, bool is_forced)
 }
 
 Result<Bytes> read_programs_file(const CopyRef& primary, const std::string& path) {
-  return ask(primary, EventKind::kReadFile, as_bytes(path));
+  Result<Bytes> answer = ask(primary, EventKind::kReadFile, as_bytes(path));
+  // A layer of 0.5.0 takes a request for an empty path.
+  if (answer || !channel::is_file_request(as_bytes(path)) || answer.error().message != ::strerrordesc_np(ENOENT))
+    return answer;
+  Bytes refusal;
+  Writer(refusal).fixed(channel::FileAnswer{.is_refused = 1});
+  append(refusal, as_bytes("its program was linked with ccr 0.5: link it again, and restart it"));
+  return refusal;
 }
 
 Result<std::optional<copy::RestartDoubts>> judge_stopped_program(const CopyRef& primary) {

@@ -16,6 +16,7 @@
 #include "posix/threads/scheduler.h"
 #include "posix/threads/spinning.h"
 #include "posix/fork/child.h"
+#include "posix/entry/file_requests.h"
 
 namespace ccr::posix {
 namespace {
@@ -82,6 +83,7 @@ void start_program() {
   end_all_requests();
   drop_ready_mappings();
   note_started();
+  Contents::show_room();
   schedule_next_turn();
 }
 
@@ -129,7 +131,10 @@ void ccr_on_timer() {
 
 void ccr::guest::layer::on_event(const Event& event) {
   if (event.kind == EventKind::kRoute) return set_destinations(as_text(event.data));
-  if (event.kind == EventKind::kReadFile) return answer_with_file(as_text(event.data));
+  if (event.kind == EventKind::kReadFile) {
+    return channel::is_file_request(event.data) ? answer_file_request(event.data)
+                                                : answer_with_file(as_text(event.data));
+  }
   if (event.kind == EventKind::kSignal) {
     take_operators_signal(static_cast<int>(number_in(event.data)));
   } else {
@@ -151,9 +156,11 @@ void ccr::guest::layer::tie_loose_ends() {
 void ccr::guest::layer::before_close() {
   scratch().epoch_has_work = false;
   keep_childs_snapshot();
+  Contents::show_room();
 }
 
 void ccr::guest::layer::on_resume() {
   report_ending();
+  Contents::show_room();
   snapshot::resume();
 }

@@ -9,7 +9,7 @@
 namespace ccr::posix {
 namespace {
 
-constexpr uint64_t kVersion = 2;  // only where the first cannot say it all, since 0.5.0 reads no other
+constexpr uint64_t kVersion = 2;  // only where a program of 0.5.0 must refuse it
 constexpr uint64_t kEndOfPages = UINT64_MAX;
 constexpr uint64_t kIdAfterAnyOf050 = 6'000'000;
 
@@ -63,6 +63,21 @@ void save_folder(const Node& folder, const Node* maps) {
   put_text("");
 }
 
+// Those whose history is more than appending.
+void list_histories(const Node& folder, Map<uint64_t, const Node*>& found) {
+  for (const auto& [name, node] : folder.entries) {
+    if (node->contents.trimmed() != 0 || node->contents.history().is_rewritten) found[node->number] = node.get();
+    list_histories(*node, found);
+  }
+}
+
+void save_history(const Node& file) {
+  const auto& [trimmed, is_rewritten] = file.contents.history();
+  for (const uint64_t number : {file.number, trimmed.size, trimmed.value, uint64_t{is_rewritten}, file.trimmer,
+                                static_cast<uint64_t>(file.trimmer_heard.count())})
+    put_number(number);
+}
+
 class Loader {
  public:
   void load_folder(Node& folder) {
@@ -81,6 +96,20 @@ class Loader {
       if (const size_t pages = pages_and_mode >> 32) lay_mapping_ready(node, pages * kPageSize);
       node->is_folder() ? load_folder(*node) : load_file(*node);
       node->modified = Moment(take_number());
+    }
+  }
+
+  void load_histories(uint64_t count) {
+    for (const auto& [number, node] : by_old_number_) node->contents.set_history({});
+    for (; count > 0; --count) {
+      const auto found = by_old_number_.find(take_number());
+      const Contents::History history{{take_number(), take_number()}, take_number() != 0};
+      const uint64_t trimmer = take_number();
+      const Moment heard(take_number());
+      if (found == by_old_number_.end()) continue;
+      found->second->contents.set_history(history);
+      found->second->trimmer = trimmer;
+      found->second->trimmer_heard = heard;
     }
   }
 
@@ -104,7 +133,10 @@ class Loader {
 }  // namespace
 
 void save_files() {
-  const bool is_plain = given_variables().empty();
+  Map<uint64_t, const Node*> histories;
+  list_histories(root(), histories);
+  const auto is_trimmed = [](const auto& file) { return file.second->contents.trimmed() != 0; };
+  const bool is_plain = given_variables().empty() && std::ranges::none_of(histories, is_trimmed);
   put_number(is_plain ? 1 : kVersion);
   save_folder(root(), find_name(AT_FDCWD, "/proc/self/maps").node.get());
   put_number(next_id());
@@ -114,15 +146,16 @@ void save_files() {
     put_number(modified.count());
   }
   put_text("");
-  if (is_plain) return;
+  put_number(histories.size());
+  for (const auto& [number, file] : histories) save_history(*file);
   for (const auto& [name, variable] : given_variables()) put_text(variable);
   put_text("");
 }
 
 void load_files() {
-  const uint64_t version = take_number();
-  if (version > kVersion) guest::die({"was linked with an older ccr than the program that it replaces"});
-  Loader().load_folder(root());
+  if (take_number() > kVersion) guest::die({"was linked with an older ccr than the program that it replaces"});
+  Loader loader;
+  loader.load_folder(root());
   uint64_t id = kIdAfterAnyOf050;
   const bool has_more = ccr_load(&id, sizeof id) != 0;  // a program of 0.5.0 gives only its files
   change_process_id(static_cast<int>(id));
@@ -130,7 +163,9 @@ void load_files() {
   served_port() = take_number();
   for (String path = take_text(); !path.empty(); path = take_text())
     lent_paths()[path] = Moment(take_number());
-  if (version == 1) return;
+  uint64_t histories = 0;
+  if (ccr_load(&histories, sizeof histories) == 0) return;  // likewise
+  loader.load_histories(histories);
   for (String variable = take_text(); !variable.empty(); variable = take_text())
     given_variables()[variable.substr(0, variable.find('='))] = variable;
 }

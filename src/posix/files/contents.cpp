@@ -17,6 +17,15 @@ size_t Contents::room() {
   return std::min(capacity() - std::min(capacity(), stored_pages * kPageSize), runtime::free_bytes());
 }
 
+// Only a change is written, since the host keeps reading that cache line.
+void Contents::show_room() {
+  const auto show = [](std::atomic<uint64_t>& shown, uint64_t value) {
+    if (shown.load(std::memory_order_relaxed) != value) shown.store(value, std::memory_order_relaxed);
+  };
+  show(runtime::layer_status().files_used_bytes, stored_pages * kPageSize);
+  show(runtime::layer_status().files_capacity_bytes, stored_pages * kPageSize + room());
+}
+
 uint8_t* Contents::provide(size_t index, Quota quota) {
   const auto next = pages_.lower_bound(index);
   if (next != pages_.end() && next->first == index) {
@@ -32,6 +41,7 @@ uint8_t* Contents::provide(size_t index, Quota quota) {
 }
 
 size_t Contents::read(size_t offset, Buffer to) const {
+  if (offset < trimmed() && !to.empty()) guest::die({"would have read zeros for a file's trimmed part"});
   const size_t count = std::min(to.size(), size_ - std::min(offset, size_));
   for (size_t done = 0, part = 0; done < count; done += part, offset += part) {
     part = std::min(count - done, kPageSize - offset % kPageSize);
@@ -45,6 +55,7 @@ size_t Contents::read(size_t offset, Buffer to) const {
 }
 
 size_t Contents::write(size_t offset, ByteView bytes, Quota quota) {
+  if (offset != size_) note_rewrite(offset);
   size_t done = 0;
   for (size_t part = 0; done < bytes.size(); done += part, offset += part) {
     part = std::min(bytes.size() - done, kPageSize - offset % kPageSize);
@@ -58,14 +69,16 @@ size_t Contents::write(size_t offset, ByteView bytes, Quota quota) {
 
 bool Contents::reserve(size_t offset, size_t size) {
   if (size > stored_bytes() + room()) return false;
-  for (size_t index = offset / kPageSize; index * kPageSize < offset + size; ++index) {
+  for (size_t index = std::max(offset, trimmed()) / kPageSize; index * kPageSize < offset + size; ++index) {
     if (provide(index) == nullptr) return false;
   }
   return true;
 }
 
 void Contents::resize(size_t size) {
-  if (std::exchange(size_, size) < size) return;
+  if (size == 0) set_history({});
+  if (size < digested_.size) digested_ = history_.trimmed;
+  if (std::exchange(size_, size) < size) return note_rewrite(size);
   for (auto page = pages_.lower_bound(size / kPageSize); page != pages_.end();) {
     auto& [bytes, is_mapped, was_provided] = page->second;
     const size_t kept = page->first == size / kPageSize ? size % kPageSize : 0;
@@ -79,6 +92,37 @@ void Contents::resize(size_t size) {
       page = pages_.erase(page);
     }
   }
+}
+
+void Contents::set_history(const History& history) {
+  history_ = history;
+  digested_ = history.trimmed;
+}
+
+void Contents::note_rewrite(size_t offset) {
+  if (!history_.is_rewritten) history_.is_rewritten = true;
+  if (offset < digested_.size) digested_ = history_.trimmed;
+}
+
+uint64_t Contents::digest_of_first(size_t size) {
+  if (size < digested_.size) digested_ = history_.trimmed;
+  for (;;) {
+    uint8_t page[kPageSize] = {};  // this stack is not state
+    const size_t count = read(digested_.size, Buffer(page).first(std::min(kPageSize, size - digested_.size)));
+    if (count < kPageSize) return count == 0 ? digested_.value : digested_.and_page(page).value;
+    digested_ = digested_.and_page(page);
+  }
+}
+
+bool Contents::trim_digested() {
+  if (is_mapped(0, digested_.size)) return false;
+  for (auto page = pages_.begin(); page != pages_.end() && page->first < digested_.size / kPageSize;
+       page = pages_.erase(page)) {
+    runtime::release(page->second.bytes);
+    --stored_pages;
+  }
+  history_.trimmed = digested_;
+  return true;
 }
 
 bool Contents::is_mapped(size_t offset, size_t size) const {

@@ -4,6 +4,7 @@
 
 #include "posix/base/allocator.h"
 #include "posix/base/byte_queue.h"
+#include "channel/file_request.h"
 
 namespace ccr::posix {
 
@@ -13,6 +14,7 @@ class Contents {
 
   static size_t capacity() { return runtime::heap_bytes() / 2; }  // of all files together
   static size_t room();
+  static void show_room();  // to the host
 
   Contents() = default;
   Contents(const Contents&) = delete;
@@ -42,6 +44,18 @@ class Contents {
   void map(size_t offset, size_t size, uintptr_t memory);
   void unmap(size_t offset, size_t size);  // of one such allocation, of which the file keeps what it needs
 
+  // For `ccr cp --follow`. No call here may touch a byte below trimmed(), but for resize(0).
+  struct History {
+    channel::PrefixDigest trimmed;
+    bool is_rewritten = false;  // since it was last empty, it has grown otherwise than by appending, or changed
+  };
+  size_t trimmed() const { return history_.trimmed.size; }
+  const History& history() const { return history_; }
+  void set_history(const History& history);  // as a restart loads it
+  void note_rewrite(size_t offset);
+  uint64_t digest_of_first(size_t size);  // from trimmed() to size()
+  bool trim_digested();                   // the whole pages of the last digest; false if one is mapped
+
  private:
   struct Page {
     uint8_t* bytes;
@@ -56,6 +70,8 @@ class Contents {
   uint8_t* provide(size_t index, Quota quota = Quota::kApplies);
 
   size_t size_ = 0;
+  History history_;
+  channel::PrefixDigest digested_;  // at least what is trimmed
   Map<size_t, Page> pages_;  // by index
 };
 

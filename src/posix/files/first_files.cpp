@@ -62,23 +62,12 @@ void import_file(std::string_view path, ByteView bytes) {
 }
 
 bool holds(const Contents& contents, ByteView bytes) {
-  if (contents.size() != bytes.size()) return false;
+  if (contents.size() != bytes.size() || contents.trimmed() != 0) return false;
   for (size_t done = 0; done < bytes.size(); done += kKiB) {
     uint8_t stored[kKiB];
     if (std::memcmp(stored, &bytes[done], contents.read(done, stored)) != 0) return false;
   }
   return true;
-}
-
-// Whether ccr or --file has put it there, and it has not changed since. Or it is a folder of only such.
-bool is_as_given(const String& path, const Node& node) {
-  if (node.is_folder())
-    return std::ranges::all_of(node.entries, [&](const auto& entry) {
-      return is_as_given(path + '/' + entry.first, *entry.second);
-    });
-  const auto given = lent->find(path);
-  if (given != lent->end()) return given->second == node.modified;
-  return std::ranges::any_of(kSystemFiles, [&](const auto& file) { return file.first == path; });
 }
 
 // A folder's name ends with a slash.
@@ -144,6 +133,16 @@ void make_first_files(uintptr_t stack_bottom) {
   store("proc/self/maps",
         describe_range(code, data, "r-xp") + describe_range(stack_bottom, stack_bottom + kStackSize, "rw-p"));
   for (const auto open : {open_silence, open_log, open_log}) install(open(nullptr), 0);
+}
+
+bool is_as_given(const String& path, const Node& node) {
+  if (node.is_folder())
+    return std::ranges::all_of(node.entries, [&](const auto& entry) {
+      return is_as_given(path + '/' + entry.first, *entry.second);
+    });
+  const auto given = lent->find(path);
+  if (given != lent->end()) return given->second == node.modified;
+  return std::ranges::any_of(kSystemFiles, [&](const auto& file) { return file.first == path; });
 }
 
 Map<String, Moment>& lent_paths() { return *lent; }

@@ -1,8 +1,7 @@
 // The files that a program finds as it starts.
 #pragma once
 
-#include "posix/base/alarm.h"
-#include "posix/base/allocator.h"
+#include "posix/files/tree.h"
 
 namespace ccr::posix {
 
@@ -11,5 +10,7 @@ void make_first_files(uintptr_t stack_bottom);
 void import_lent_files();  // those of --file, which replace any of the same name, and the list of --connect
 void report_replaced_file();  // before that, in a restart: the first that takes what a program has stored
 Map<String, Moment>& lent_paths();  // of all that --file has ever given, with the time that each file got
+// Whether ccr or --file has put it there, and it has not changed since. Or it is a folder of only such.
+bool is_as_given(const String& path, const Node& node);
 
 }  // namespace ccr::posix

@@ -136,14 +136,8 @@ long enter_folder(const Place& place) {
 }
 
 long tell_working_folder(char* to, size_t room) {
-  String path;
-  for (std::shared_ptr<Node> folder = working_folder(); folder.get() != &root();
-       folder = folder->parent.lock()) {
-    if (folder->links == 0) return -ENOENT;
-    const auto& entries = folder->parent.lock()->entries;
-    path.insert(
-        0, "/" + std::ranges::find(entries, folder, [](const auto& entry) { return entry.second; })->first);
-  }
+  if (working_folder()->links == 0) return -ENOENT;
+  String path = path_of(working_folder());
   if (path.empty()) path.push_back('/');
   if (path.size() >= room) return -ERANGE;
   std::memcpy(to, path.c_str(), path.size() + 1);

@@ -167,6 +167,16 @@ long create_node(Place& place, mode_t mode) {
   return 0;
 }
 
+String path_of(std::shared_ptr<Node> folder) {
+  String path;
+  for (; folder.get() != &root(); folder = folder->parent.lock()) {
+    const auto& entries = folder->parent.lock()->entries;
+    path.insert(
+        0, "/" + std::ranges::find(entries, folder, [](const auto& entry) { return entry.second; })->first);
+  }
+  return path;
+}
+
 Node& root() {
   if (!top) {
     top = make<Node>(S_IFDIR | (ACCESSPERMS & ~mask));

@@ -41,6 +41,8 @@ struct Node : std::enable_shared_from_this<Node> {
   int shared_locks = 0;  // of flock, like the next two
   bool has_exclusive_lock = false;
   std::shared_ptr<File> lock_queue;
+  uint64_t trimmer = 0;  // the last follower that has trimmed it,
+  Moment trimmer_heard{};  // and when
 };
 
 inline constexpr std::string_view kOwnDescriptors = "/proc/self/fd/";
@@ -65,6 +67,8 @@ Place find_name(int at, const char* path);  // to move or remove it
 
 long check_free(const Place& place, bool for_folder);  // that a name can be added there
 long create_node(Place& place, mode_t mode);           // less the umask
+
+String path_of(std::shared_ptr<Node> folder);  // empty for the root; it must not have been removed
 
 Node& root();
 std::shared_ptr<Node>& working_folder();

@@ -70,6 +70,7 @@ bool is_private(const Mapping& mapping) { return !mapping.is_shared; }
 void note_writes(const Mapping& mapping) {
   if (!mapping.file || !mapping.is_writable) return;
   mapping.file->touch();
+  mapping.file->contents.note_rewrite(mapping.offset);
   mapping.file->is_written = true;
 }
 
@@ -183,6 +184,7 @@ long map(uintptr_t address, size_t size, int protection, int flags, int fd, long
     if (file == nullptr || !S_ISREG(file->node->mode)) return refuse_variant(ENODEV, MAP_FILE);
     wish.may_be_writable = !is_shared || file->may_write();
     if (!file->may_read() || (wish.is_writable && !wish.may_be_writable)) return -EACCES;
+    if (const long error = check_untrimmed(*file->node, offset)) return error;
     (is_shared ? wish.file : wish.source) = file->node;
     file->node->has_private_mappings |= !is_shared;
     if (file->node->has_private_mappings && would_go_stale(wish))
@@ -298,6 +300,11 @@ long sync_mapping(uintptr_t address, size_t size) {
 
 bool has_shared_mappings() {
   return std::ranges::any_of(*mappings, [](const auto& entry) { return entry.second.is_shared; });
+}
+
+bool has_private_mapping(const Node& file) {
+  return file.has_private_mappings &&
+         std::ranges::any_of(*mappings, [&](const auto& entry) { return entry.second.source.get() == &file; });
 }
 
 Vector<ByteView> mapped_stacks() {

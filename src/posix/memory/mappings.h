@@ -6,6 +6,7 @@
 namespace ccr::posix {
 
 bool has_shared_mappings();
+bool has_private_mapping(const Node& file);
 Vector<ByteView> mapped_stacks();
 
 // To map a file that has pages takes twice their room for a moment. So a restart loads one that was mapped

@@ -25,7 +25,7 @@ std::string_view host_of(std::string_view destination) {
 
 void add_to_hosts(std::string_view name, const Address& address) {
   const Place hosts = find_node(AT_FDCWD, "/etc/hosts");
-  if (hosts.error != 0 || !S_ISREG(hosts.node->mode)) return;
+  if (hosts.error != 0 || !S_ISREG(hosts.node->mode) || hosts.node->contents.trimmed() != 0) return;
   char number[INET_ADDRSTRLEN];
   String line = ::inet_ntop(AF_INET, &address.host[kIpv4Offset], number, sizeof number);
   ((line += ' ') += name) += '\n';
