@@ -15,7 +15,9 @@ Each copy is made with a `Spec`, and a witness stores that on its disk.
 Those places were placement, the restore, the upgrade, backups, forced recovery and `verify`. The record's `Spec` counts only if it describes the same image, since a copy may be from the other side of an upgrade.
 An upgrade ends by writing the `Spec` with which it began. So `set` refuses during one, and its swap also bars one that began in the same moment.
 
-Ports cannot change. They are keys in etcd, listeners that a gateway's take-over counts, and a part of the guest's own state.
+Ports could not change at first. They are keys in etcd, listeners that a gateway's take-over counted, and a part of the guest's own state.
+Now `set --port` claims the new keys, swaps, waits for the gateways, and frees the old keys last, so no gateway leads another workload's clients here. `delete` frees any that a command which was cut short has left.
+The result is always a list of mappings, which each connection brings along. So the guest's own idea of a lone port never counts again.
 
 ## Naming hosts
 

@@ -35,6 +35,7 @@ void ccr_close(ccr_conn conn) { server.close(conn); }
 
 const char* ccr_peer(ccr_conn /*conn*/) { return ""; }
 
+void ccr_publish(const char* /*address*/, const void* /*data*/, size_t /*size*/) {}
 void ccr_set_timer(uint64_t after_ns) { server.set_timer(ccr::Duration(after_ns)); }
 
 uint64_t ccr_now_ns() {

@@ -3,7 +3,7 @@ add_library(ccr_matcher STATIC
             accounts.cpp arrears.cpp books.cpp dictionary.cpp execution.cpp history.cpp kept_fills.cpp
             market.cpp matcher.cpp options.cpp order_entry.cpp order_table.cpp outbox.cpp prefill.cpp
             reports.cpp resend.cpp reserve.cpp roots.cpp session_rules.cpp saved_state.cpp validation.cpp
-            credentials.cpp live_orders.cpp logon_queue.cpp strangers.cpp)
+            credentials.cpp live_orders.cpp logon_queue.cpp strangers.cpp feed/trades.cpp)
 target_include_directories(ccr_matcher PUBLIC ${PROJECT_SOURCE_DIR}/include)
 target_link_libraries(ccr_matcher PUBLIC ccr_fix PRIVATE CLI11::CLI11 crypt)
 # An upgrade keeps the heap only between builds whose headers differ in nothing but comments and spacing.

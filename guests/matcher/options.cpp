@@ -4,6 +4,7 @@
 #include <cstdio>
 
 #include "guests/fix/values.h"
+#include "guests/matcher/feed/trades.h"
 #include "guests/matcher/history.h"
 
 namespace ccr::matcher {
@@ -61,6 +62,7 @@ Options parse_options(int argc, char** argv) {
   // rest overnight, so turn it on where the venue's terms say so (journal/matcher-door.md).
   app.add_flag("--cancel-on-disconnect", options.cancel_on_disconnect,
                "Cancel a session's orders when its connection ends");
+  app.add_flag("--publish-trades", publishes_trades, "Send each trade to the workload's --publish");
   try {
     app.parse(argc, argv);
   } catch (const CLI::Success& help) {

@@ -56,6 +56,10 @@ uint16_t ccr_port(ccr_conn conn); /* the port that the client dialled; 0 for an 
 /* As ccr_send to each, but up to 48 KiB are replicated once for each gateway, and not for each connection. */
 void ccr_send_many(const ccr_conn* conns, size_t count, const void* data, size_t size);
 
+/* Sends a UDP datagram of up to 65000 bytes once this epoch is acknowledged: to "IP:PORT" as --publish lists
+ * it, or with NULL to each of those. Any other is dropped, and a failover may drop a few. */
+void ccr_publish(const char* address, const void* data, size_t size);
+
 #ifdef __cplusplus
 }
 #endif

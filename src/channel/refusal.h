@@ -52,6 +52,7 @@ struct alignas(8) Refusal {
     kFileReplaced,  // by --file; its number in the bundle
     kNoRoomForZones,
     kTrimmed,  // has a call
+    kIncomingDatagram,
   };
 
   Reason reason;

@@ -7,9 +7,9 @@
 #include "base/event.h"
 #include "base/page.h"
 #include "channel/errand.h"
+#include "channel/layer_status.h"
 #include "channel/refusal.h"
 #include "codec/diff.h"
-#include "channel/layer_status.h"
 
 namespace ccr::channel {
 

@@ -140,8 +140,10 @@ class ApplyCommand : public Command {
     for (const std::string& name : plan.uncompared)
       note(fmt::format("warning: it is not known which files {} was given, so they were not compared", name));
     CCR_TRY(check_ports(plan, running));
-    if (const auto server = std::ranges::find_if(plan.outdated, has_main); server != plan.outdated.end() && !restart_)
-      return fail("{} has a main, so to upgrade it closes its connections, and needs --restart", server->spec.name);
+    if (const auto server = std::ranges::find_if(plan.outdated, has_main);
+        server != plan.outdated.end() && !restart_)
+      return fail("{} has a main, so to upgrade it closes its connections, and needs --restart",
+                  server->spec.name);
     if (dry_run_ && absent_hosts_ == AbsentHosts::kForget) absent_hosts_ = AbsentHosts::kIgnoreOnce;
     CCR_TRY(check_unclaimed(cluster, plan.missing, absent_hosts_));
     show(plan, running);
@@ -159,8 +161,8 @@ class ApplyCommand : public Command {
                       [&](size_t index) { return check_running(cluster, running[index]); });
     }
     return fail(
-        "--upgrade changes a program, its arguments and its files; a workload keeps its ports, so correct "
-        "those in the file");
+        "--upgrade changes a program, its arguments and its files; a workload keeps its address, and the "
+        "ports there");
   }
 
  private:
@@ -188,7 +190,8 @@ class ApplyCommand : public Command {
           fmt::join(spec.argv, " "));
     }
     for (const Blueprint& blueprint : plan.outdated)
-      say("{} {}: {}", has_main(blueprint) ? "restart" : "upgrade", blueprint.spec.name, fmt::join(blueprint.spec.argv, " "));
+      say("{} {}: {}", has_main(blueprint) ? "restart" : "upgrade", blueprint.spec.name,
+          fmt::join(blueprint.spec.argv, " "));
     for (const Change& change : plan.changes) {
       const protocol::Spec& spec = *std::ranges::find(running, change.values.name, &protocol::Spec::name);
       say("set {}: {}", spec.name, describe_differences(spec, change.applied_to(spec)));
@@ -221,7 +224,8 @@ class ApplyCommand : public Command {
     });
   }
 
-  // The first goes alone, so that a bad program pauses only one, and so does each restart. None begins after a failure.
+  // The first goes alone, so that a bad program pauses only one, and so does each restart. None begins after
+  // a failure.
   Result<> upgrade(const Cluster& cluster, std::span<const Blueprint> outdated,
                    const std::vector<protocol::Spec>& running) const {
     const auto upgrade_one = [&](size_t index) {

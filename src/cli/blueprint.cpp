@@ -81,6 +81,7 @@ void declare_workload_flags(CLI::App& app, Spec& spec) {
   required(add_size(app, "--memory", spec.heap_bytes, "The most that the guest may allocate"));
   declare_port_flag(app, spec);
   declare_connect_flag(app, spec.destinations);
+  declare_publish_flag(app, spec.publications);
   add_name(app, "--primary", spec.preferred_primary, "The host to run it on");
   add_name(app, "--standby", spec.preferred_standby, "The host for its copy in memory");
   add_name(app, "--witness", spec.preferred_witness, "The host for its copy on disk");
@@ -126,6 +127,8 @@ Result<Blueprint> BlueprintMaker::make(Spec spec, std::vector<std::string> comma
   spec.cpu_features = channel::runtime_features(*info);  // its first primary adds the others
   spec.image_bytes = channel::image_size(*info, spec.heap_bytes);
   CCR_TRY(control::fit_streams(spec, *info));
+  if (!spec.publications.empty() && info->has_main && info->layer_version == 0)
+    return fail("{} was linked with ccr 0.5, and has no UDP: link it again", path.string());
   Blob bundle(CCR_TRY(make_start_bundle(inputs, spec, *info)));
   return Blueprint{.spec = std::move(spec),
                    .program = program,

@@ -59,7 +59,7 @@ void plan_change(const protocol::Spec& running, const std::string& files_hash, c
   const std::string wanted_hash = wanted.users_files_hash();
   if (wanted_hash != files_hash || (!wanted_hash.empty() && upgrades == Upgrades::kAlsoAllWithFiles)) {
     if (files_hash.empty() && upgrades != Upgrades::kAlsoAllWithFiles && !wanted.can_save() &&
- !(may_restart && wanted.spec.streams == protocol::StreamKind::kPaced)) {
+        !(may_restart && wanted.spec.streams == protocol::StreamKind::kPaced)) {
       plan.uncompared.push_back(running.name);
     } else {
       changed.emplace("file");
@@ -72,7 +72,7 @@ void plan_change(const protocol::Spec& running, const std::string& files_hash, c
   if ((wanted.waived_features & (is_upgraded ? UINT64_MAX : running.cpu_features)) != 0)
     changed.emplace("without-cpu");
   if (changed.empty()) ++plan.unchanged;
-  if (changed.contains("port") || changed.contains("address") ||
+  if ((changed.contains("port") && running.has_address()) || changed.contains("address") ||
       (is_outdated && upgrades == Upgrades::kNone)) {
     return plan.conflicts.push_back(
         fmt::format("{} differs from the file in: {}", running.name, fmt::join(changed, ", ")));
@@ -128,7 +128,8 @@ FleetPlan plan_fleet(const std::vector<Blueprint>& wanted, const std::vector<pro
     if (match.empty()) {
       plan.missing.push_back(blueprint);
     } else {
-      plan_change(match.mapped(), files_hash_in(files, match.mapped()), blueprint, upgrades, may_restart, plan);
+      plan_change(match.mapped(), files_hash_in(files, match.mapped()), blueprint, upgrades, may_restart,
+                  plan);
     }
   }
   for (const auto& [name, spec] : unmatched) plan.unlisted.push_back(spec);

@@ -24,7 +24,7 @@ struct FleetPlan {
 enum class Upgrades : uint8_t { kNone, kThoseThatDiffer, kAlsoAllWithFiles };
 
 FleetPlan plan_fleet(const std::vector<Blueprint>& wanted, const std::vector<protocol::Spec>& running,
-                     const std::vector<directory::FilesNote>& files = {},
-                     Upgrades upgrades = Upgrades::kNone, bool may_restart = false);
+                     const std::vector<directory::FilesNote>& files = {}, Upgrades upgrades = Upgrades::kNone,
+                     bool may_restart = false);
 
 }  // namespace ccr::cli

@@ -39,9 +39,10 @@ class FileLink {
     std::string last_problem;
     for (const Time began = Clock::now();; next_lookup_ = {}) {
       CCR_TRY(look_up());
-      const Result<Bytes> answer = record_.primary.id == 0
-                                       ? fail("it is down")
-                                       : cluster_.host(record_.primary.address).file_request(record_.spec.id, data);
+      const Result<Bytes> answer =
+          record_.primary.id == 0
+              ? fail("it is down")
+              : cluster_.host(record_.primary.address).file_request(record_.spec.id, data);
       if (answer) return read(*answer);
       if (patience && Clock::now() - began > *patience) return explain(answer.error());
       const std::string& problem = answer.error().message;

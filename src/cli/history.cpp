@@ -1,5 +1,7 @@
 // `ccr events` and `ccr logs`.
 #include "base/json.h"
+#include "base/timestamp.h"
+#include "base/units.h"
 #include "cli/flags.h"
 #include "cli/queries.h"
 #include "cli/terminal.h"
@@ -74,15 +76,35 @@ class Shown {
   std::string text_;
 };
 
+// In Unix seconds.
+Result<int64_t> parse_since(const std::string& text) {
+  if (const Result<Duration> age = parse_duration(text)) return std::time(nullptr) - *age / 1s;
+  if (const Result<UnixMicros> time = parse_timestamp(text)) return *time / std::micro::den;
+  return fail("'{}' is neither an age such as 10m, nor a time such as 2027-01-08T09:30:00Z", text);
+}
+
+std::string_view last_lines(std::string_view text, uint64_t count) {
+  size_t start = text.size();
+  for (; count > 0 && start > 0; --count) start = start == 1 ? 0 : text.rfind('\n', start - 2) + 1;
+  return text.substr(start);
+}
+
 class LogsCommand : public ClusterCommand {
  public:
   CLI::App* declare(CLI::App& parent) override {
-    CLI::App* app =
-        add_command(parent, "logs", "Show what a guest has written to its standard output and error",
-                    "  ccr logs book --follow\n  ccr logs book --host a1");
+    CLI::App* app = add_command(
+        parent, "logs", "Show what a guest has written to its standard output and error",
+        "  ccr logs book --follow\n  ccr logs book --since 10m --tail 100\n  ccr logs book --host a1");
     required(add_name(*app, "WORKLOAD", name_, "Its name"));
     add_name(*app, "--host", host_, "Read from this host, such as an earlier primary");
     app->add_flag("-f,--follow", follow_, "Keep reading, across failovers too");
+    add_parsed(*app, "-n,--tail", "N", "Begin with only the last N lines", [this](const std::string& text) {
+      return parse_number(text, 0, UINT64_MAX).map([this](uint64_t lines) { tail_ = lines; });
+    });
+    add_parsed(*app, "--since", "TIME", "Begin then, to the second: 10m ago, or 2027-01-08T09:30:00Z",
+               [this](const std::string& text) {
+                 return parse_since(text).map([this](int64_t second) { since_ = second; });
+               });
     return app;
   }
 
@@ -112,19 +134,41 @@ class LogsCommand : public ClusterCommand {
     const protocol::Member member = CCR_TRY(source(cluster, record));
     if (std::exchange(workload_, record.spec.id) != record.spec.id) shown_ = Shown();
     if (std::exchange(source_, member.id) != member.id) offset_ = 0;
+    if (since_) offset_ = CCR_TRY(find_since(cluster.host(member.address), record.spec.id));
+    std::string first_text;
     while (!output_closed()) {
       const Result<control::LogText> log = cluster.host(member.address).logs(record.spec.id, offset_);
       if (!log) return fail("cannot read the log of {} on {}: {}", name_, member.host, log.error().message);
       offset_ = log->next_offset;
       if (log->text.empty()) break;
-      print(shown_.add(*log));
+      tail_ ? void(first_text += shown_.add(*log)) : print(shown_.add(*log));
     }
+    if (tail_) print(last_lines(first_text, *std::exchange(tail_, std::nullopt)));
     return {};
+  }
+
+  // What came before counts as shown, so that a later primary does not bring it back.
+  Result<uint64_t> find_since(const control::Client& host, protocol::WorkloadId workload) {
+    const int64_t since = *std::exchange(since_, std::nullopt);
+    for (uint64_t offset = 0;;) {
+      control::LogText log = CCR_TRY(host.logs(workload, offset));
+      if (!log.seconds) return fail("the host of {} runs ccr 0.5, which keeps no times", name_);
+      const auto first =
+          std::ranges::find_if(*log.seconds, [=](const auto& mark) { return mark.second >= since; });
+      const bool is_last = first != log.seconds->end() || log.text.empty();
+      offset = first != log.seconds->end() ? first->first : log.next_offset;
+      log.text.resize(log.text.size() - std::min<uint64_t>(log.text.size(), log.next_offset - offset));
+      log.next_offset = offset;
+      shown_.add(log);
+      if (is_last) return offset;
+    }
   }
 
   std::string name_;
   std::string host_;
   bool follow_ = false;
+  std::optional<uint64_t> tail_;  // these two count only for the first reading
+  std::optional<int64_t> since_;
   protocol::WorkloadId workload_ = 0;
   protocol::CopyId source_ = 0;
   uint64_t offset_ = 0;

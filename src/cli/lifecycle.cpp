@@ -15,6 +15,7 @@
 #include "cli/named_hosts.h"
 #include "cli/network_flags.h"
 #include "cli/terminal.h"
+#include "cli/versions.h"
 #include "directory/files_notes.h"
 #include "notary/cluster_version.h"
 
@@ -248,7 +249,9 @@ Result<Removal> remove_record(const Cluster& cluster, const protocol::Record& kn
     if (std::exchange(reached, removal.last.primary.id) != removal.last.primary.id)
       CCR_TRY(check_reach(cluster, removal.last));
     if (is_last(sealed) && !forgets_archives && !CCR_TRY(last_replies.store(sealed.record))) continue;
-    if (CCR_TRY(cluster.directory->remove(spec, revision_of(sealed)))) return removal;
+    if (!CCR_TRY(cluster.directory->remove(spec, revision_of(sealed)))) continue;
+    std::ignore = cluster.directory->free_ports_but(spec, {});  // of a `ccr set --port` that was cut short
+    return removal;
   }
 }
 
@@ -332,6 +335,7 @@ Result<> check_unclaimed(const Cluster& cluster, std::span<const Blueprint> blue
 }
 
 Result<> create_workload(const Cluster& cluster, const Blueprint& blueprint, PrimaryChooser& chooser) {
+  if (!blueprint.spec.publications.empty()) CCR_TRY(check_may_publish(cluster, {blueprint.spec}));
   Spec spec = blueprint.spec;
   spec.id = random_id();
   CCR_TRY(free_name_and_ports(cluster, spec));

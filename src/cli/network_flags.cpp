@@ -33,7 +33,26 @@ Result<> add_destination(std::vector<std::string>& destinations, const std::stri
   return {};
 }
 
+// No name, since a primary sends from its loop, where it cannot wait for a resolver.
+Result<> add_publication(std::vector<std::string>& publications, const std::string& text) {
+  net::Address address = CCR_TRY(net::Address::parse(text));
+  const Result<protocol::tcp::Ip> ip = protocol::tcp::Ip::parse(address.host);
+  if (!ip || address.port == 0 || address.is_wildcard())
+    return fail("'{}' is not an IP address and a port, such as 239.1.2.3:4000; it takes no name", text);
+  address.host = ip->text();
+  if (std::ranges::count(publications, address.text()) != 0) return {};
+  if (publications.size() == kMaxDestinations)
+    return fail("a workload has at most {} destinations", kMaxDestinations);
+  publications.push_back(address.text());
+  return {};
+}
+
 }  // namespace
+
+void declare_publish_flag(CLI::App& app, std::vector<std::string>& publications) {
+  add_repeated(app, "--publish", "IP:PORT", "A destination for its UDP datagrams, multicast too; repeatable",
+               std::bind_front(add_publication, std::ref(publications)));
+}
 
 void declare_port_flag(CLI::App& app, protocol::Spec& spec) {
   required(add_repeated(app, "--port", "P[:INNER]",

@@ -7,6 +7,7 @@
 namespace ccr::cli {
 
 void declare_port_flag(CLI::App& app, protocol::Spec& spec);
+void declare_publish_flag(CLI::App& app, std::vector<std::string>& publications);
 void declare_connect_flag(CLI::App& app, std::vector<std::string>& destinations);
 
 std::string describe_ports(const protocol::Spec& spec);  // "port 9000", or "ports 80, 443"

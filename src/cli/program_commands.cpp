@@ -3,13 +3,13 @@
 
 #include <csignal>
 
+#include "base/units.h"
 #include "channel/refusal.h"
 #include "cli/command.h"
 #include "cli/flags.h"
+#include "cli/guest_files.h"
 #include "cli/terminal.h"
 #include "cli/upgrade.h"
-#include "cli/guest_files.h"
-#include "base/units.h"
 
 namespace ccr::cli {
 namespace {
@@ -119,7 +119,8 @@ class CopyCommand : public ClusterCommand {
       target_ = target_ / Path(path_).filename();
     if (!follows_) return copy_out(cluster, record);
     const Result<> followed = follow_guest_file(cluster, record, path_, target_, trims_);
-    return followed ? followed : fail("cannot follow {} into {}: {}", source_, target_, followed.error().message);
+    return followed ? followed
+                    : fail("cannot follow {} into {}: {}", source_, target_, followed.error().message);
   }
 
   Result<> copy_in(const Cluster& cluster, const protocol::Record& record) {
@@ -127,7 +128,8 @@ class CopyCommand : public ClusterCommand {
     if (path_ == "." || path_.ends_with('/')) path_ = path_ / Path(source_).filename();
     if (const Result<> put = put_guest_file(cluster, record, path_, contents, is_forced_); !put)
       return fail("cannot write {} of {}: {}", path_, name_, put.error().message);
-    cluster.log_event(name_, fmt::format("was given the file {}, of {}", path_, format_size(contents.size())));
+    cluster.log_event(name_,
+                      fmt::format("was given the file {}, of {}", path_, format_size(contents.size())));
     return {};
   }
 

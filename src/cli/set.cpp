@@ -7,10 +7,12 @@
 #include "cli/cpu_flags.h"
 #include "cli/flags.h"
 #include "cli/mover.h"
+#include "cli/port_change.h"
 #include "cli/rack_survival.h"
 #include "cli/survey.h"
 #include "cli/terminal.h"
 #include "cli/upgrade.h"
+#include "cli/versions.h"
 
 namespace ccr::cli {
 namespace {
@@ -84,6 +86,10 @@ Result<Record> with_change(const Cluster& cluster, Record record, Change change)
     change.values.preferred_primary = change.values.preferred_standby = change.values.preferred_witness = "";
   }
   record.spec = change.applied_to(before);
+  if (before.publications.empty() && !after.publications.empty()) {
+    if (const Result<> known = check_may_publish(cluster, record); !known)
+      return refuse(before, known.error().message);
+  }
   if (record.spec != before) ++record.successions_barred;  // an upgrade under way has the old settings
   return record;
 }
@@ -116,7 +122,7 @@ class SetCommand : public ClusterCommand {
  public:
   CLI::App* declare(CLI::App& parent) override {
     CLI::App* app =
-        add_command(parent, "set", "Change a workload's hosts, limits or epochs, keeping its clients",
+        add_command(parent, "set", "Change a workload's hosts, ports, limits or epochs, keeping its clients",
                     "  ccr set book --hang-limit 2s --epoch fixed:5ms\n"
                     "  ccr set book --primary a7 --witness a8 --dry-run\n"
                     "  ccr set book --unset primary,witness");
@@ -124,7 +130,7 @@ class SetCommand : public ClusterCommand {
     declare_without_cpu(*app, change_.waived_features);
     for (CLI::Option* flag : app->get_options()) {
       if (flag == app->get_help_ptr()) continue;
-      const bool is_fixed = flag->get_single_name() == "port" || flag->get_single_name() == "address";
+      const bool is_fixed = flag->get_single_name() == "address";
       flag->group(is_fixed ? "" : "Options");  // none is required, and "" hides it
       flag->each([this, flag](const std::string&) { change_.settings.insert(flag->get_single_name()); });
     }
@@ -132,11 +138,11 @@ class SetCommand : public ClusterCommand {
       app->add_option(flag, start_inputs_)->allow_extra_args(false)->group("");
     required(add_name(*app, "WORKLOAD", change_.values.name, "Its name"));
     app->add_option("--unset", unset_,
-                    "Any of primary,standby,witness, which then stay where they are, and connect")
+                    "Any of primary,standby,witness, which then stay where they are, connect and publish")
         ->type_name("FLAG")
         ->delimiter(',')
         ->allow_extra_args(false)
-        ->check(CLI::IsMember({"primary", "standby", "witness", "connect"}).description(""));
+        ->check(CLI::IsMember({"primary", "standby", "witness", "connect", "publish"}).description(""));
     app->add_flag("--dry-run", dry_run_, "Only check it, and say what would change");
     return app;
   }
@@ -144,8 +150,6 @@ class SetCommand : public ClusterCommand {
   bool takes_shared_keys() const override { return false; }
 
   Result<> check_usage(const Common& /*common*/) const override {
-    if (change_.settings.contains("port"))
-      return fail("a workload keeps its ports: for others, back it up and `ccr create --from` that");
     if (change_.settings.contains("address"))
       return fail("a workload keeps its address: for another, back it up and `ccr create --from` that");
     if (!start_inputs_.empty())
@@ -189,6 +193,10 @@ Result<> check_change(const Cluster& cluster, const Change& change) {
   if (after.heap_bytes < before.heap_bytes && after.heap_bytes < status.report.heap_used_bytes)
     return refuse(before,
                   fmt::format("it has {} of its heap in use", format_size(status.report.heap_used_bytes)));
+  if (after.mappings() != before.mappings()) {
+    if (const Result<> possible = check_port_change(cluster, status.record, after); !possible)
+      return refuse(before, possible.error().message);
+  }
   if (!needs_moves(status.record, change)) return {};
   if (status.is(control::State::kDown) && !status.report.in_sync)
     return refuse(before, "no copy can move while it is down: " + status.report.reason);
@@ -206,6 +214,11 @@ Result<> change_workload(const Cluster& cluster, const Change& change) {
   if (rest.settings.erase("memory") > 0 && before.heap_bytes != change.values.heap_bytes) {
     before.heap_bytes = change.values.heap_bytes;
     CCR_TRY(upgrade_workload(cluster, running, {before}));
+  }
+  if (const Spec after = rest.applied_to(before); after.mappings() != before.mappings()) {
+    CCR_TRY(change_ports(cluster, before, after, [&](const Spec& ports) {
+      return record_change(cluster.uninterruptible(), before, {ports, {"port"}}).map([](const Record&) {});
+    }));
   }
   // Or replies would wait for that fill.
   const Record current = CCR_TRY(find_same(cluster, before));

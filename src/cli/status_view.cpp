@@ -141,8 +141,9 @@ std::vector<std::string> remarks(const WorkloadStatus& status, double unix_now) 
                                 format_size(status.record.spec.heap_bytes)));
   }
   if (lacks_room_for_files(report)) {
-    lines.push_back(fmt::format("its files take {} of their {}: see `ccr cp --follow --trim`, or `ccr resize`",
-                                format_size(report.files_used_bytes), format_size(report.files_capacity_bytes)));
+    lines.push_back(
+        fmt::format("its files take {} of their {}: see `ccr cp --follow --trim`, or `ccr resize`",
+                    format_size(report.files_used_bytes), format_size(report.files_capacity_bytes)));
   }
   if (report.failed_allocations > 0)
     lines.push_back(fmt::format("allocations that found no room: {}", report.failed_allocations));
@@ -291,7 +292,10 @@ Json workloads_json(const std::vector<WorkloadStatus>& workloads) {
                   {"port", record.spec.port},
                   {"ports", record.spec.ports()},
                   {"connect", record.spec.destinations},
-                  {"program", {{"name", record.spec.argv.empty() ? "" : record.spec.argv[0]}, {"hash", record.spec.program_hash}}},
+                  {"program",
+                   {{"name", record.spec.argv.empty() ? "" : record.spec.argv[0]},
+                    {"hash", record.spec.program_hash}}},
+                  {"publish", record.spec.publications},
                   {"memory_bytes", record.spec.heap_bytes},
                   {"settings", settings_json(record.spec)},
                   {"term", record.term},

@@ -3,6 +3,7 @@
 #include <cstring>
 #include <map>
 
+#include <set>
 #include "channel/program.h"
 
 namespace ccr::cli {
@@ -34,6 +35,25 @@ ClusterVersion cluster_version(const std::vector<directory::HostInfo>& hosts,
     if (version != daemons.rbegin()->first) cluster.held_back_by.push_back(name);
   }
   return cluster;
+}
+
+Result<> check_may_publish(const Cluster& cluster, const protocol::Record& record) {
+  const uint64_t format = directory::format_of(record.spec);
+  const auto refuse = [](const std::string& name) {
+    return fail("--publish needs ccr 0.6, and {} does not run that: upgrade it first", name);
+  };
+  for (const directory::GatewayInfo& gateway : CCR_TRY(cluster.directory->gateways())) {
+    if (gateway.is_meant_for(record.spec) && gateway.record_format < format) return refuse(gateway.name);
+  }
+  const std::vector<directory::HostInfo> hosts = CCR_TRY(cluster.directory->hosts());
+  std::set<std::string> involved;
+  for (const protocol::Member& member : record.members()) involved.insert(member.host);
+  for (const protocol::Notary& notary : record.notaries) involved.insert(notary.host);
+  for (const std::string& name : involved) {
+    const auto host = std::ranges::find(hosts, name, &directory::HostInfo::name);
+    if (host == hosts.end() || host->record_format < format) return refuse(name);
+  }
+  return {};
 }
 
 }  // namespace ccr::cli

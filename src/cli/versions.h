@@ -1,6 +1,7 @@
 // Which version of ccr each daemon runs, and which the cluster has reached. Pure functions.
 #pragma once
 
+#include "cli/cluster.h"
 #include "directory/nodes.h"
 
 namespace ccr::cli {
@@ -15,5 +16,8 @@ struct ClusterVersion {
 };
 ClusterVersion cluster_version(const std::vector<directory::HostInfo>& hosts,
                                const std::vector<directory::GatewayInfo>& gateways);
+
+// Fails if a gateway that would serve it, or a host that has a part in it, could not read that record.
+Result<> check_may_publish(const Cluster& cluster, const protocol::Record& record);
 
 }  // namespace ccr::cli

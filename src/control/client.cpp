@@ -111,7 +111,10 @@ Result<LogText> Client::logs(protocol::WorkloadId workload, uint64_t offset) con
 }
 
 Result<> Client::keep_log(protocol::WorkloadId workload, const LogText& log) const {
-  return ask<void>({{"request", "keep_log"}, {"workload", workload}, {"next_offset", log.next_offset}},
+  return ask<void>({{"request", "keep_log"},
+                    {"workload", workload},
+                    {"next_offset", log.next_offset},
+                    {"seconds", log.seconds}},
                    kShortRequestLimit, as_bytes(log.text));
 }
 

@@ -45,7 +45,8 @@ class Client {
   Result<channel::FaultSample> faults(protocol::WorkloadId workload) const;
   Result<> signal(protocol::WorkloadId workload, uint32_t number, bool is_forced) const;
   Result<Bytes> guest_file(protocol::WorkloadId workload, const std::string& path) const;
-  Result<Bytes> file_request(protocol::WorkloadId workload, ByteView request) const;  // channel/file_request.h
+  Result<Bytes> file_request(protocol::WorkloadId workload,
+                             ByteView request) const;  // channel/file_request.h
   Result<uint64_t> digest(protocol::CopyId copy, uint64_t index) const;
 
  private:

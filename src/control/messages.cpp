@@ -42,8 +42,8 @@ CCR_JSON_FIELDS(PrimaryReport, state, reason, in_sync, standby, witness, dirty_b
                 witness_bytes, encoding_us, faults, faults_per_second, dirty_bytes_per_second,
                 wire_bytes_per_second, epochs_per_second, hold_p99_us, guest_pause_p99_us, throttled, resync,
                 upgrade, gateways, loop_stalls, last_failover, waits, guest_busy_share, longest_callback_us,
-                heap_used_bytes, failed_allocations, files_used_bytes, files_capacity_bytes, unprotected_us, holding_us, ended, lags, lag_count,
-                archives, guest_core_wait_share)
+                heap_used_bytes, failed_allocations, files_used_bytes, files_capacity_bytes, unprotected_us,
+                holding_us, ended, lags, lag_count, archives, guest_core_wait_share)
 CCR_JSON_FIELDS(CopyReport, member, record, term, index, epoch, complete, progress, primary, problem, follows,
                 spec, complete_at, crashed_lately, awaited, whole)
 CCR_JSON_FIELDS(StuckCopy, id, workload)
@@ -55,7 +55,7 @@ CCR_JSON_FIELDS(HostReport, host, copies, stuck, unusable, stopgaps, last_record
 CCR_JSON_FIELDS(Extension, witness, stretches, least, dry_run, released)
 CCR_JSON_FIELDS(CopyDigest, host, role, digest, error)
 CCR_JSON_FIELDS(Verification, epoch, copies)
-CCR_JSON_FIELDS(LogText, text, next_offset)
+CCR_JSON_FIELDS(LogText, text, next_offset, seconds)
 
 }  // namespace ccr::control
 

@@ -235,6 +235,8 @@ struct Verification {
 struct LogText {
   std::string text;          // at most 512 KiB, and empty at the end; need not be UTF-8
   uint64_t next_offset = 0;  // counts all that the guest has written on this host
+  // The Unix second in which the text from each of these offsets came. Nothing from a host of 0.5.0.
+  std::optional<std::map<uint64_t, int64_t>> seconds{};
 };
 
 void to_json(nlohmann::json& json, const Admission& admission);

@@ -76,7 +76,7 @@ std::string obstacle(const HostInfo& host, const Need& need) {
     return "it runs ccr 0.4, which cannot read the record";
   if (host.record_format < directory::format_of(need.spec))
     return need.spec.has_address() ? "it runs ccr 0.5, which knows no address"
-                                   : "it runs ccr 0.5, which knows no --survive rack";
+                                   : "it runs ccr 0.5, which knows neither --survive rack nor --publish";
   if (need.spec.survives_rack && host.rack.empty()) return "it has no --rack";
   if (std::ranges::count(racks_to_avoid(need), host.rack) > 0)
     return "its rack has the primary or the other witness";

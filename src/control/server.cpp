@@ -124,10 +124,13 @@ Result<UpgradeReport> upgrade(net::BlockingLink& link, Handler& handler, const U
 }
 
 // The text comes as a program does, since JSON would change bytes that are not UTF-8.
-Result<> keep_log(net::BlockingLink& link, Handler& handler, protocol::WorkloadId workload, uint64_t end) {
+Result<> keep_log(net::BlockingLink& link, Handler& handler, protocol::WorkloadId workload,
+                  const Json& request) {
+  const uint64_t end = request.at("next_offset");
   CCR_TRY(link.send_json({{"send_program", true}}));
   const Bytes text = CCR_TRY(link.receive_large(std::min<uint64_t>(end, kMiB)));
-  return handler.keep_log(workload, {std::string(as_text(text)), end});
+  return handler.keep_log(workload, {std::string(as_text(text)), end,
+                                     request.value("seconds", Json()).get<decltype(LogText::seconds)>()});
 }
 
 Result<Json> dispatch(net::BlockingLink& link, Handler& handler, const Json& request) {
@@ -136,7 +139,7 @@ Result<Json> dispatch(net::BlockingLink& link, Handler& handler, const Json& req
   if (name == "admit" || name == "admit with files")  // as 0.4.0 may call it
     return as_json(admit(link, handler, request.at("admission")));
   if (name == "upgrade") return as_json(upgrade(link, handler, request.at("upgrade")));
-  if (name == "keep_log") return as_json(keep_log(link, handler, workload(), request.at("next_offset")));
+  if (name == "keep_log") return as_json(keep_log(link, handler, workload(), request));
   if (name == "program") return as_json(give_program(link, handler, request.at("hash")));
   if (name == "guest_file") return as_json(give_guest_file(link, handler, workload(), request.at("path")));
   if (name == "file_request") return as_json(pass_file_request(link, handler, workload()));

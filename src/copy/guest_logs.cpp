@@ -9,6 +9,12 @@ namespace {
 
 constexpr size_t kKeptBytes = 512 * kKiB;
 
+// The last that is not after that offset, or else the first.
+auto mark_at(const std::map<uint64_t, int64_t>& seconds, uint64_t offset) {
+  const auto later = seconds.upper_bound(offset);
+  return later == seconds.begin() ? later : std::prev(later);
+}
+
 }  // namespace
 
 void GuestLogs::add(const protocol::Spec& spec, std::string_view text) {
@@ -19,7 +25,10 @@ void GuestLogs::add(const protocol::Spec& spec, std::string_view text) {
     spdlog::info("{}: guest: {}", spec.name, line);
   }
   const std::lock_guard lock(mutex_);
-  tails_[spec.id].append(text);
+  Tail& tail = tails_[spec.id];
+  const int64_t second = std::time(nullptr);
+  if (tail.seconds.empty() || tail.seconds.rbegin()->second != second) tail.seconds[tail.end()] = second;
+  tail.append(text);
 }
 
 void GuestLogs::Tail::append(std::string_view more) {
@@ -27,6 +36,7 @@ void GuestLogs::Tail::append(std::string_view more) {
   if (text.size() < 2 * kKeptBytes) return;
   offset += text.size() - kKeptBytes;
   text.erase(0, text.size() - kKeptBytes);
+  seconds.erase(seconds.begin(), mark_at(seconds, offset));
 }
 
 void GuestLogs::keep(protocol::WorkloadId workload, const control::LogText& log) {
@@ -43,6 +53,7 @@ void GuestLogs::keep(protocol::WorkloadId workload, const control::LogText& log)
     tail.is_own = false;
     tail.append(std::string_view(log.text).substr(known.size()));
   }
+  if (log.seconds) tail.seconds.insert(log.seconds->begin(), log.seconds->end());
 }
 
 uint64_t GuestLogs::own_end(protocol::WorkloadId workload) {
@@ -59,12 +70,12 @@ void GuestLogs::take_up(protocol::WorkloadId workload) {
 control::LogText GuestLogs::read(protocol::WorkloadId workload, uint64_t offset) {
   const std::lock_guard lock(mutex_);
   const auto found = tails_.find(workload);
-  if (found == tails_.end()) return {};
+  if (found == tails_.end()) return {.seconds = std::map<uint64_t, int64_t>()};
   const Tail& tail = found->second;
   const uint64_t start = std::clamp(offset, tail.offset, tail.end());
   std::string text = tail.text.substr(start - tail.offset, kKeptBytes);  // JSON may make six bytes of one
   const uint64_t next = start + text.size();
-  return {std::move(text), next};
+  return {std::move(text), next, std::map(mark_at(tail.seconds, start), tail.seconds.upper_bound(next))};
 }
 
 void GuestLogs::forget(protocol::WorkloadId workload) {

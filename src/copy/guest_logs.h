@@ -23,6 +23,7 @@ class GuestLogs {
     std::string text;
     uint64_t offset = 0;
     bool is_own = true;
+    std::map<uint64_t, int64_t> seconds{};  // as in LogText
 
     void append(std::string_view more);
     uint64_t end() const { return offset + text.size(); }

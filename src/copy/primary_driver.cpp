@@ -71,8 +71,9 @@ Time PrimaryDriver::step(Time now, Time earliest) {
       primary()->lull().disturb();  // it may hang
     now = Clock::now();             // replicas tell the queue on their link from the time on an entry
   }
-  const Time due = serve(now, earliest);
+  Time due = serve(now, earliest);
   if (protocol::Primary* leading = primary()) {
+    due = std::min(due, publisher_.send(leading->datagrams(), node_->record().spec.publications, now));
     watch_waits(*leading, now);
     rejoin_.on_leading(spec_, *leading, now);
   }

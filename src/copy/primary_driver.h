@@ -8,6 +8,7 @@
 #include "copy/guest_load.h"
 #include "copy/image_loan.h"
 #include "copy/memory_storage.h"
+#include "copy/publisher.h"
 #include "copy/rejoin.h"
 #include "copy/spill.h"
 #include "copy/state_clock.h"
@@ -90,7 +91,8 @@ class PrimaryDriver final : private Driver {
   std::string upgrade_stage_;
   Time upgrade_blamed_until_{};
   std::optional<AddressServer> address_;  // if its workload has one
-  bool has_messages_ = false;             // since the last step
+  Publisher publisher_{note};
+  bool has_messages_ = false;  // since the last step
   std::optional<Time> last_crash_;
 
   // Since it last became the primary.

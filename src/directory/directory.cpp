@@ -296,6 +296,24 @@ Result<> Directory::check_unclaimed(const Spec& spec) {
   return {};
 }
 
+Result<> Directory::claim_ports(const Spec& spec) {
+  Txn write{.when = {txn::revision_is(keys::tombstone(spec.id), 0)}};
+  for (const std::string& claim : keys::claims(spec))
+    write.then.push_back(txn::nested({{txn::revision_is(claim, 0)}, {txn::put(claim, owner_value(spec))}}));
+  if (!CCR_TRY(etcd_->commit(write)).succeeded) return fail("{} has been deleted", spec.name);
+  return check_unclaimed(spec);
+}
+
+Result<> Directory::free_ports_but(const Spec& spec, const std::vector<uint16_t>& kept) {
+  const TxnResult claims = CCR_TRY(etcd_->read({txn::get_prefix(keys::kPorts)}));
+  for (const KeyValue& claim : claims.ranges[0].entries) {
+    const auto is_kept = [&](uint16_t port) { return claim.key == keys::kPorts + std::to_string(port); };
+    if (claim.value == owner_value(spec) && std::ranges::none_of(kept, is_kept))
+      CCR_TRY(etcd_->commit({{txn::revision_is(claim.key, claim.revision)}, {txn::erase(claim.key)}}));
+  }
+  return {};
+}
+
 Result<Listing> Directory::list_each() {
   const TxnResult result = CCR_TRY(read_records(*etcd_, txn::get_prefix(keys::kWorkloads)));
   Listing listing;

@@ -96,6 +96,9 @@ class Directory {
   Result<Listing> list_each();
   Result<bool> is_deleted(protocol::WorkloadId id);
   Result<bool> is_deleted_with_secret(protocol::WorkloadId id);  // any writer to etcd can leave a tombstone
+  // For `ccr set --port`: the first comes before its swap, and the second frees all others that it has.
+  Result<> claim_ports(const protocol::Spec& spec);
+  Result<> free_ports_but(const protocol::Spec& spec, const std::vector<uint16_t>& kept);
   Result<> check_unclaimed(const protocol::Spec& spec);  // EEXIST if another has its address or a port
 
   // Calls back on this thread until `stop`: once with every record as soon as etcd answers, even if there

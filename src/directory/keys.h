@@ -21,6 +21,7 @@ inline const std::string kHostsListed = "/ccr/hosts-listed";  // see hosts_liste
 inline const std::string kRacks = "/ccr/racks/";
 inline const std::string kGateways = "/ccr/gateways/";
 inline const std::string kDraining = "/ccr/draining/";
+inline const std::string kPorts = "/ccr/ports/";
 inline const std::string kFiles = "/ccr/files/";
 inline const std::string kEvents = "/ccr/events/";
 inline const std::string kEventIndex = "/ccr/event-index/";
@@ -38,7 +39,7 @@ inline std::string namesake(const std::string& gateway, protocol::GatewayId id) 
 inline std::vector<std::string> claims(const protocol::Spec& spec) {
   if (spec.has_address()) return {"/ccr/addresses/" + spec.ip()};
   std::vector<std::string> all;
-  for (const uint16_t port : spec.ports()) all.push_back(fmt::format("/ccr/ports/{}", port));
+  for (const uint16_t port : spec.ports()) all.push_back(kPorts + std::to_string(port));
   return all;
 }
 inline std::string tombstone(protocol::WorkloadId id) { return fmt::format("/ccr/tombstones/{:016x}", id); }

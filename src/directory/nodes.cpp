@@ -65,7 +65,7 @@ CCR_JSON_FIELDS(HostInfo, name, address, roles, rack, overcommit, cpu_features, 
                 short_of_cpu, device, lower_devices, behind_loops, known_variety, client_subnets, memory_lent,
                 cannot_log)
 CCR_JSON_FIELDS(GatewayInfo, name, address, rack, id, serving, failures, draining, left, machine,
-                record_format, version)
+                record_format, ports, version)
 CCR_JSON_FIELDS(LoggedEvent, workload, host, text, unix_ms, by)
 
 }  // namespace fields

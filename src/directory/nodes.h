@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include <map>
 #include "protocol/record/record.h"
 #include "protocol/replication/shared_disks.h"
 
@@ -14,7 +15,8 @@ inline constexpr uint64_t kAddressFormat =
 
 // The least that a daemon must read to have any part in that workload.
 inline uint64_t format_of(const protocol::Spec& spec) {
-  return spec.has_address() || spec.survives_rack ? kAddressFormat : kNotarisedFormat;
+  const bool is_new = spec.has_address() || spec.survives_rack || !spec.publications.empty();
+  return is_new ? kAddressFormat : kNotarisedFormat;
 }
 
 // A whole copy that its record no longer names. A new copy of that workload may take its room (R11).
@@ -103,6 +105,7 @@ struct GatewayInfo {
   std::string machine{};                    // of which its address may say nothing
   uint64_t record_format = kAddressFormat;  // the highest that it reads
   std::string version{};                    // ccr's, from 0.5
+  std::map<uint16_t, uint16_t> ports{};     // that are open, each with its INNER; none from 0.5.0
 
   // For Directory::set_draining. No host has such a name.
   static std::string mark_of(const std::string& name) { return "gateway/" + name; }

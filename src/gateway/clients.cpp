@@ -72,6 +72,12 @@ void Clients::listen(std::vector<Fd> listeners) {
   for (Fd& listener : listeners) listeners_.add(std::move(listener), stream_.record().spec);
 }
 
+void Clients::change_ports(std::vector<Fd> added, const protocol::Spec& spec) {
+  listeners_.take_arrivals(SOMAXCONN);
+  listeners_.keep_only(spec);
+  for (Fd& listener : added) listeners_.add(std::move(listener), spec);
+}
+
 std::vector<std::string> Clients::addresses(size_t most) const {
   std::vector<std::string> peers;
   for (const auto& [id, client] : clients_ | std::views::take(most)) peers.push_back(client.peer);

@@ -39,7 +39,8 @@ class Clients {
           WorkloadCounters& counters);
   ~Clients();  // resets them, if they are this process's
 
-  void listen(std::vector<Fd> listeners);  // with none, it stops
+  void listen(std::vector<Fd> listeners);                                // with none, it stops
+  void change_ports(std::vector<Fd> added, const protocol::Spec& spec);  // no client is closed
   size_t count() const { return clients_.size() + proxied_.waiting().size(); }
   std::vector<std::string> addresses(size_t most) const;
 

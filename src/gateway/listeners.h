@@ -1,8 +1,8 @@
-// A workload's listening ports at one gateway, which are open all together or not at all. It belongs to that
-// workload's thread.
+// A workload's listening ports at one gateway. It belongs to that workload's thread.
 #pragma once
 
 #include <list>
+#include <map>
 
 #include "net/socket.h"
 #include "protocol/record/record.h"
@@ -20,7 +20,8 @@ class Listeners {
   Listeners(net::Loop& loop, OnArrival on_arrival) : loop_(loop), on_arrival_(std::move(on_arrival)) {}
 
   void add(Fd listener, const protocol::Spec& spec);
-  void close();  // also for any other process that has them
+  void keep_only(const protocol::Spec& spec);  // its ports, as it maps them now
+  void close();                                // also for any other process that has them
   void set_paused(bool paused);
   bool are_paused() const { return !acceptors_.empty() && acceptors_.front().is_paused(); }
   void take_arrivals(int most_each);  // and it ends a pause
@@ -30,6 +31,7 @@ class Listeners {
   net::Loop& loop_;
   OnArrival on_arrival_;
   std::list<net::Acceptor> acceptors_;
+  std::map<int, PortMapping> mappings_;  // by listener
 };
 
 }  // namespace ccr::gateway

@@ -54,6 +54,7 @@ Ports::Port& Ports::note(const protocol::Record& record) {
 void Ports::start_missing() {
   for (auto& [id, port] : ports_) {
     if (!draining_ && !port.listens) open(port);
+    if (!draining_ && port.listens) follow_record(port);
     if (draining_ && std::exchange(port.listens, false)) port.workload->listen({});
     port.counters->listening.set(port.listens || draining_ ? 1 : 0);
     if (const uint64_t refused = port.counters->refused.get();
@@ -68,11 +69,36 @@ void Ports::open(Port& port) {
   port.listens = listening.has_value();
   if (listening) {
     port.failure.clear();
+    port.open.clear();
+    for (const uint16_t number : port.record.spec.ports()) port.open[number] = 0;
     spdlog::info("{}: listening on {}", port.record.spec.name, address.text());
   } else if (port.failure != listening.error().message) {
     port.failure = listening.error().message;
     spdlog::warn("{}: {}; will keep trying", port.record.spec.name, port.failure);
   }
+}
+
+// After `ccr set --port`. A port that is given up closes even if another cannot open, since it may soon be
+// another workload's.
+void Ports::follow_record(Port& port) {
+  const protocol::Spec& spec = port.record.spec;
+  std::map<uint16_t, uint16_t> open;
+  std::vector<Fd> added;
+  std::string failure;
+  for (const auto& [number, inner] : spec.mappings()) {
+    if (!port.open.contains(number)) {
+      Result<Fd> listener = net::resolve({bind_, number}).and_then(net::listen_on);
+      if (!listener) {
+        failure = listener.error().message;
+        continue;
+      }
+      added.push_back(std::move(*listener));
+    }
+    open[number] = inner;
+  }
+  if (std::exchange(port.failure, failure) != failure && !failure.empty())
+    spdlog::warn("{}: {}; will keep trying", spec.name, failure);
+  if (std::exchange(port.open, open) != open) port.workload->change_ports(std::move(added), spec);
 }
 
 Result<> Ports::listen(Port& port, const net::Address& address) {
@@ -90,10 +116,13 @@ void Ports::describe(directory::GatewayInfo& info) const {
   info.serving.clear();
   info.failures.clear();
   info.left.clear();
+  info.ports.clear();
   info.draining = draining_;
   std::vector<std::pair<const Port*, std::future<directory::ClientsLeft>>> asked;
   for (const auto& [id, port] : ports_) {
     port.listens || draining_ ? info.serving.push_back(id) : info.failures.push_back({id, port.failure});
+    if (port.listens) info.ports.insert(port.open.begin(), port.open.end());
+    if (port.listens && !port.failure.empty()) info.failures.push_back({id, port.failure});
     const protocol::Record& record = port.record;
     const bool is_needed = port.listens || port.counters->connections.get() > 0;
     if (is_needed && should_serve(record) && port.counters->misses_primary(Clock::now())) {
@@ -163,6 +192,8 @@ Result<> Ports::inherit(Inheritance inheritance, const Workload::Verdict& verdic
   Port& port = note(inheritance.estate.stream.record);
   if (port.workload) return fail("{} was offered twice", port.record.spec.name);
   port.listens = inheritance.sockets.size() > inheritance.estate.client_sockets();
+  for (size_t index = inheritance.estate.client_sockets(); index < inheritance.sockets.size(); ++index)
+    port.open[net::local_address(inheritance.sockets[index].get()).port] = 0;
   port.workload = CCR_TRY(Workload::inherit(surroundings_, std::move(inheritance), verdict, *port.counters));
   return {};
 }

@@ -34,13 +34,15 @@ class Ports {
     std::shared_ptr<WorkloadCounters> counters;
     std::unique_ptr<Workload> workload;
     bool listens = false;
-    uint64_t refused = 0;  // clients, at the last look
+    std::map<uint16_t, uint16_t> open;  // as in GatewayInfo::ports; an inherited one maps to 0
+    uint64_t refused = 0;               // clients, at the last look
     Time refuses_until{};
     std::string failure;  // why not
   };
 
   Port& note(const protocol::Record& record);
   void open(Port& port);
+  void follow_record(Port& port);
   Result<> listen(Port& port, const net::Address& address);
   Result<uint64_t> store_round(const EstateFiles& files, const std::function<Result<>()>& on_progress);
   void publish_counters();

@@ -34,8 +34,7 @@ Result<std::unique_ptr<Workload>> Workload::inherit(const Surroundings& surround
                                                     Verdict verdict, WorkloadCounters& counters) {
   auto& [estate, sockets] = inheritance;
   const size_t count = estate.client_sockets();
-  if (sockets.size() != count && sockets.size() != count + estate.stream.record.spec.ports().size())
-    return fail("the sockets do not match the state");
+  if (sockets.size() < count) return fail("the sockets do not match the state");
   std::unique_ptr<Workload> workload = CCR_TRY(create(surroundings, estate.stream, counters));
   workload->clients_.set_owned(false);
   workload->verdict_ = std::move(verdict);
@@ -120,6 +119,11 @@ void Workload::update(const protocol::Record& record) {
 void Workload::listen(std::vector<Fd> listeners) {
   loop_->mailbox().post(
       [this, listeners = std::move(listeners)]() mutable { clients_.listen(std::move(listeners)); });
+}
+
+void Workload::change_ports(std::vector<Fd> added, const protocol::Spec& spec) {
+  loop_->mailbox().post(
+      [this, added = std::move(added), spec]() mutable { clients_.change_ports(std::move(added), spec); });
 }
 
 template <typename Question>

@@ -43,6 +43,7 @@ class Workload final : private protocol::GatewayEnvironment {
 
   void update(const protocol::Record& record);
   void listen(std::vector<Fd> listeners);  // with none, it stops
+  void change_ports(std::vector<Fd> added, const protocol::Spec& spec);
   std::future<directory::ClientsLeft> list_clients();
   std::future<std::vector<Blob>> list_unsent_output();
   // Until the verdict is there.

@@ -2,7 +2,7 @@
 add_library(ccr_guest STATIC bulk_stores.cpp crash_stack.cpp errands.cpp files.cpp state_stream.cpp line_miss.cpp
                              checkpointer.cpp connection_set.cpp heap.cpp image.cpp malloc.cpp own_stacks.cpp page_checks.cpp
                              page_heap.cpp peers.cpp roots.cpp runtime.cpp sandbox.cpp signal_return.cpp startup.cpp store_decoder.cpp system.cpp
-                             main.cpp strings.cpp tracker.cpp extended.cpp outbound.cpp
+                             main.cpp strings.cpp tracker.cpp extended.cpp outbound.cpp publish.cpp
                              ../codec/diff.cpp ../codec/lines.cpp ../codec/patch.cpp)
 add_library(ccr::guest ALIAS ccr_guest)
 set_target_properties(ccr_guest PROPERTIES OUTPUT_NAME ccr-guest EXPORT_NAME guest)

@@ -107,7 +107,8 @@ void add_primary(metrics::Page& page, const control::CopyReport& copy) {
   add("heap_used_bytes", "Pages of the guest's heap that hold something; 0 for a guest from before 0.4",
       report.heap_used_bytes);
   add("heap_capacity_bytes", "The workload's --memory", copy.record.spec.heap_bytes);
-  add("files_used_bytes", "Of the heap, taken by the files of a program with a main", report.files_used_bytes);
+  add("files_used_bytes", "Of the heap, taken by the files of a program with a main",
+      report.files_used_bytes);
   add("files_capacity_bytes", "That plus the room that files have left; 0 if the guest does not say",
       report.files_capacity_bytes);
   add("failed_allocations_total", "Times that the guest's malloc found no room", report.failed_allocations);

@@ -31,7 +31,8 @@ Result<> signal_program(const CopyRef& primary, uint32_t number, bool is_forced)
 Result<Bytes> read_programs_file(const CopyRef& primary, const std::string& path) {
   Result<Bytes> answer = ask(primary, EventKind::kReadFile, as_bytes(path));
   // A layer of 0.5.0 takes a request for an empty path.
-  if (answer || !channel::is_file_request(as_bytes(path)) || answer.error().message != ::strerrordesc_np(ENOENT))
+  if (answer || !channel::is_file_request(as_bytes(path)) ||
+      answer.error().message != ::strerrordesc_np(ENOENT))
     return answer;
   Bytes refusal;
   Writer(refusal).fixed(channel::FileAnswer{.is_refused = 1});

@@ -12,6 +12,7 @@ void ccr_close(ccr_conn conn) { runtime.closed.insert(conn); }
 
 const char* ccr_peer(ccr_conn conn) { return runtime.peers[conn].c_str(); }
 
+void ccr_publish(const char* /*address*/, const void* /*data*/, size_t /*size*/) {}
 void ccr_set_timer(uint64_t after_ns) { runtime.timer_due_ns = runtime.now_ns + after_ns; }
 
 uint64_t ccr_now_ns() { return runtime.now_ns; }

@@ -84,6 +84,7 @@ void ccr_send(ccr_conn /*conn*/, const void* data, size_t size) {
 
 void ccr_close(ccr_conn /*conn*/) {}
 const char* ccr_peer(ccr_conn conn) { return conn % 2 == 0 ? "10.0.0.1:1" : ""; }
+void ccr_publish(const char* /*address*/, const void* /*data*/, size_t /*size*/) {}
 void ccr_set_timer(uint64_t /*after_ns*/) {}
 uint64_t ccr_now_ns() { return now_ms * 1'000'000; }
 void ccr_store(void* to, const void* from, size_t size) { std::memmove(to, from, size); }

@@ -322,6 +322,22 @@ tests:
         exp_samples:
           - {labels: '{alertname="CcrArchiveLags", workload="book"}', value: 1}
 
+  - name: files that fill their room, beside a guest that has none
+    interval: 5s
+    input_series:
+      - {series: 'ccr_primary_files_used_bytes{host="a", workload="desk"}', values: 79x11 81x11}
+      - {series: 'ccr_primary_files_capacity_bytes{host="a", workload="desk"}', values: 100x23}
+      - {series: 'ccr_primary_files_used_bytes{host="a", workload="book"}', values: 0x23}
+      - {series: 'ccr_primary_files_capacity_bytes{host="a", workload="book"}', values: 0x23}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 50s
+        exp_samples: []
+      - expr: count by (alertname, workload) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="CcrFilesNearlyFull", workload="desk"}', value: 1}
+
   - name: a heap that fills, and a host that is refused descriptors
     interval: 5s
     input_series:

@@ -170,3 +170,20 @@ def test_apply_gives_a_fleet_new_credentials(scope, cluster, tmp_path):
     assert plan("--upgrade")["upgrade"] == []
     etcdctl(cluster, "del", "--prefix", "/ccr/files/")
     assert plan("--upgrade")["upgrade"] == ["book"]
+
+
+def test_it_publishes_its_trades_when_asked(scope, cluster):
+    feeds = [scope.enter_context(socket.socket(socket.AF_INET, socket.SOCK_DGRAM)) for _ in range(2)]
+    flags = ["--memory=256MiB", f"--port={(port := cluster.workload_ports[0])}"]
+    for feed in feeds:
+        feed.bind(("127.0.0.1", 0))
+        feed.settimeout(60)
+        flags.append(f"--publish=127.0.0.1:{feed.getsockname()[1]}")
+    expect(cluster, 0, "create", "book", *flags, "--", *MATCHER, "--publish-trades")
+    buyer, seller = Engine(scope, port), Engine(scope, port, firm="OTHER")
+    for engine in buyer, seller:
+        engine.log_on()
+    buyer.buy("first")
+    seller.ask("D", "11=second|55=S1|54=2|38=30|40=2|44=49|60=NOW")
+    for feed in feeds:
+        assert re.fullmatch(rb"1 \d{19} S1 30 50(\.0*)?\n", feed.recv(200))

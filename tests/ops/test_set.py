@@ -105,7 +105,7 @@ def test_a_refusal_or_a_dry_run_changes_nothing(cluster, binaries, tmp_path):
         (1, "--standby=host3", "host3 is named for two roles"),
         (1, "--memory=64KiB", "--memory must be from"),
         (2, "--epoch=soon", "neither adaptive nor"),
-        (2, "--port=1", "keeps its ports"),
+        (2, "--port=0", "is not a number"),
         (2, "--unset=memory", "--unset"),
     ]:
         assert words in expect(cluster, code, "set", "kv", "--hang-limit=5s", flag)

@@ -21,7 +21,7 @@ TEST(Refusals, EachFailsAndIsToldOnce) {
   EXPECT_THAT(host.play("refusals"),
               MatchesRegex(".*ENOSYS.*ENOSYS.*EPROTONOSUPPORT.*ECONNREFUSED.*ENOPROTOOPT.*EACCES\n"));
   EXPECT_THAT(host.refusals(), ElementsAre(HasSubstr("cannot start a program"), HasSubstr("inotify_init"),
-                                           HasSubstr("family 2 and type 2"), HasSubstr("connect to port 9"),
+                                           HasSubstr("family 1 and type 2"), HasSubstr("connect to port 9"),
                                            HasSubstr("setsockopt with 0x1000a"), HasSubstr("mprotect")));
   host.play("refusals");
   EXPECT_THAT(host.refusals(), IsEmpty());

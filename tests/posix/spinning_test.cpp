@@ -54,7 +54,7 @@ TEST_P(Spinning, ALineCostsLittleCpu) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Waits, Spinning, ::testing::Values("pause", "load", "clock", "poll", "yield"),
-                         [](const auto& info) { return info.param; });
+                         [](const auto& wait) { return wait.param; });
 
 TEST(Pinning, SucceedsOnAnyCore) {
   ServerHost host;

@@ -104,7 +104,7 @@ Arguments Substitution::apply(const Arguments& arguments, Scope scope, const Tem
 size_t count_unwanted(const Argument& argument) {
   if (argument.kind == Kind::kOption) {
     return argument.text.starts_with("-o") ||
-           argument.is_any_of({"-pie", "-static-pie", "-rdynamic", "-shared-libgcc", "-lgcc_s"});
+           argument.is_any_of({"-pie", "-static-pie", "-rdynamic", "-shared-libgcc"});
   }
   if (argument.kind == Kind::kInput) return 0;
   const size_t first = argument.text.starts_with("--") ? 1 : 0, equals = argument.text.find('=');
@@ -121,7 +121,12 @@ Arguments make_static(const Arguments& arguments) {
   Arguments kept;
   for (size_t index = 0; index < arguments.size();) {
     const size_t unwanted = count_unwanted(arguments[index]);
-    if (unwanted == 0) kept.push_back(arguments[index]);
+    if (arguments[index].is_library("gcc_s")) {
+      // With -nodefaultlibs, as rustc links, the compiler adds neither of its static halves.
+      for (const char* half : {"-lgcc", "-lgcc_eh"}) kept.push_back({Kind::kOption, half});
+    } else if (unwanted == 0) {
+      kept.push_back(arguments[index]);
+    }
     index += std::max<size_t>(unwanted, 1);
   }
   return kept;

@@ -2,6 +2,7 @@
 
 #include <ccr/uninstrumented.h>
 
+#include "base/datagram.h"
 #include "guest/runtime.h"
 
 namespace ccr::posix::runtime {
@@ -155,6 +156,10 @@ ByteView data_of_event(EventKind kind) {
 }
 
 void send_control(const Event& event) { guest::runtime().send_control(event); }
+void publish(ByteView datagram) {
+  guest::runtime().send_event({EventKind::kData, kDatagramConnection, datagram});
+}
+
 void answer_operator(EventKind kind, ByteView data) {
   guest::runtime().send_event({kind, kNoConnection, data});
 }

@@ -55,6 +55,7 @@ bool was_refused_memory();               // in this callback
 void put_off_hang();                     // the limit begins anew
 ByteView data_of_event(EventKind kind);  // of the one that is being handled, if it is of that kind
 void send_control(const Event& event);   // kShutdown or kCredit
+void publish(ByteView datagram);         // as base/datagram.h has it
 void answer_operator(EventKind kind, ByteView data);
 
 }  // namespace ccr::posix::runtime

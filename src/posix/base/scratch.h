@@ -46,11 +46,11 @@ struct Scratch {
   Duration input_until;  // input goes before busy threads
 
   // For threads/spinning.cpp.
-  int idle_calls;          // in this turn, each by its weight
-  bool was_sampled;        // this turn has ended by a preemption,
-  bool sample_spins;       // at what looks like a loop that waits
-  bool epoch_has_work;     // a thread that does not spin has run in it
-  Duration idle_since;     // or 0
+  int idle_calls;       // in this turn, each by its weight
+  bool was_sampled;     // this turn has ended by a preemption,
+  bool sample_spins;    // at what looks like a loop that waits
+  bool epoch_has_work;  // a thread that does not spin has run in it
+  Duration idle_since;  // or 0
 
   // For threads/requests.cpp.
   int open_requests;
@@ -93,6 +93,8 @@ struct Scratch {
   } told[1024];
   size_t told_count;
 
+  char destination[64];  // these two are of a datagram that is being sent
+  uint8_t datagram[kMaxEventData];
   uintptr_t lines[compiler::LineTable::kTagCount];
 };
 

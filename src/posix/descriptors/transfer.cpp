@@ -6,6 +6,7 @@
 
 #include "posix/base/calls.h"
 #include "posix/descriptors/table.h"
+#include "posix/sockets/datagrams.h"
 #include "posix/threads/scheduler.h"
 #include "posix/threads/signals.h"
 
@@ -111,6 +112,8 @@ long write_to(File* file, Parts parts, int flags) {
   if (file->kind == File::Kind::kPipe && parts.size() > 1) {
     if (const std::optional<long> result = write_as_one(*file, parts)) return *result;
   }
+  if (Socket* const socket = as<Socket>(file); socket != nullptr && socket->is_udp)
+    return send_datagram(*socket, parts, socket->peer);
   if (file->kind == File::Kind::kSocket && parts.size() == 1 && parts[0].iov_len == 0) {
     const long result = write_once(*file, {}, flags);
     return result == -EAGAIN ? 0 : result;

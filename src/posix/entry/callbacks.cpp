@@ -2,9 +2,11 @@
 // runs them.
 #include "posix/base/calls.h"
 #include "posix/entry/environment.h"
+#include "posix/entry/file_requests.h"
 #include "posix/entry/queries.h"
 #include "posix/files/carried_files.h"
 #include "posix/files/first_files.h"
+#include "posix/fork/child.h"
 #include "posix/fork/snapshot.h"
 #include "posix/memory/mappings.h"
 #include "posix/sockets/client_stream.h"
@@ -15,8 +17,6 @@
 #include "posix/threads/requests.h"
 #include "posix/threads/scheduler.h"
 #include "posix/threads/spinning.h"
-#include "posix/fork/child.h"
-#include "posix/entry/file_requests.h"
 
 namespace ccr::posix {
 namespace {

@@ -48,12 +48,13 @@ Objection check_prefix(Contents& contents, const FileRequest& request) {
     return has + "but the file's first " + text_of(contents.trimmed()) +
            " are trimmed: give the copy that has those";
   }
-  const char* const causes = ": it is another file's copy, or the file was rewritten or replaced, or went back";
+  const char* const causes =
+      ": it is another file's copy, or the file was rewritten or replaced, or went back";
   if (request.offset > contents.size()) return has + "and the file only " + text_of(contents.size()) + causes;
   if (contents.digest_of_first(request.offset) == request.digest) return {};
   if (contents.trimmed() == 0) return has + "which are not the file's first" + causes;
-  return has + "which are not the file's first" + causes + ". If only its end is wrong, keep a copy, and cut it to " +
-         text_of(contents.trimmed()) + " bytes";
+  return has + "which are not the file's first" + causes +
+         ". If only its end is wrong, keep a copy, and cut it to " + text_of(contents.trimmed()) + " bytes";
 }
 
 Objection check_follower(Node& file, const FileRequest& request) {
@@ -149,10 +150,11 @@ void answer_file_request(ByteView data) {
   Reader reader(data);
   const auto request = reader.fixed<FileRequest>();
   const String path(as_text(reader.raw(request.path_size)));
-  const Objection objection = !reader.ok() || request.kind > FileRequest::Kind::kPutByForce
-                                  ? "its program was linked with an older ccr, which does not know that request"
-                              : request.kind >= FileRequest::Kind::kPut ? put(request, path, reader.rest())
-                                                                        : follow(request, path);
+  const Objection objection =
+      !reader.ok() || request.kind > FileRequest::Kind::kPutByForce
+          ? "its program was linked with an older ccr, which does not know that request"
+      : request.kind >= FileRequest::Kind::kPut ? put(request, path, reader.rest())
+                                                : follow(request, path);
   if (objection.empty()) return;
   send_head({.is_refused = 1});
   runtime::answer_operator(EventKind::kData, as_bytes(objection));

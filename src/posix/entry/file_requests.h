@@ -1,4 +1,5 @@
-// The layer's end of `ccr cp --follow` and of a copy into the guest. It runs in a callback, and runs no thread.
+// The layer's end of `ccr cp --follow` and of a copy into the guest. It runs in a callback, and runs no
+// thread.
 #pragma once
 
 #include "base/bytes.h"

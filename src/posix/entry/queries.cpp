@@ -47,7 +47,8 @@ void answer_with_file(std::string_view path) {
   if (node.is_folder()) return refuse_query(describe_folder(node));
   if (!S_ISREG(node.mode)) return refuse_query("it is not a regular file");
   if (node.contents.trimmed() != 0)
-    return refuse_query("its beginning is trimmed: `ccr cp --follow` adds the rest to the copy that has that");
+    return refuse_query(
+        "its beginning is trimmed: `ccr cp --follow` adds the rest to the copy that has that");
   if (node.contents.size() > kLargestFile) return refuse_query("it is larger than 512MiB");
   uint8_t piece[kMaxEventData];  // this stack is not state
   for (size_t offset = 0; offset < node.contents.size(); offset += sizeof piece)

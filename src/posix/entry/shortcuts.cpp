@@ -98,6 +98,10 @@ CCR_REPLACE(recv, long, (int fd, void* to, size_t size, int flags)) {
 CCR_REPLACE(send, long, (int fd, const void* from, size_t size, int flags)) {
   return cancellable(SYS_sendto, fd, from, size, flags);
 }
+CCR_REPLACE(sendto, long,
+            (int fd, const void* from, size_t size, int flags, const sockaddr* to, socklen_t to_size)) {
+  return cancellable(SYS_sendto, fd, from, size, flags, to, to_size);
+}
 CCR_REPLACE(recvmsg, long, (int fd, msghdr* message, int flags)) {
   return cancellable(SYS_recvmsg, fd, message, flags);
 }

@@ -66,15 +66,16 @@ void save_folder(const Node& folder, const Node* maps) {
 // Those whose history is more than appending.
 void list_histories(const Node& folder, Map<uint64_t, const Node*>& found) {
   for (const auto& [name, node] : folder.entries) {
-    if (node->contents.trimmed() != 0 || node->contents.history().is_rewritten) found[node->number] = node.get();
+    if (node->contents.trimmed() != 0 || node->contents.history().is_rewritten)
+      found[node->number] = node.get();
     list_histories(*node, found);
   }
 }
 
 void save_history(const Node& file) {
   const auto& [trimmed, is_rewritten] = file.contents.history();
-  for (const uint64_t number : {file.number, trimmed.size, trimmed.value, uint64_t{is_rewritten}, file.trimmer,
-                                static_cast<uint64_t>(file.trimmer_heard.count())})
+  for (const uint64_t number : {file.number, trimmed.size, trimmed.value, uint64_t{is_rewritten},
+                                file.trimmer, static_cast<uint64_t>(file.trimmer_heard.count())})
     put_number(number);
 }
 
@@ -153,7 +154,8 @@ void save_files() {
 }
 
 void load_files() {
-  if (take_number() > kVersion) guest::die({"was linked with an older ccr than the program that it replaces"});
+  if (take_number() > kVersion)
+    guest::die({"was linked with an older ccr than the program that it replaces"});
   Loader loader;
   loader.load_folder(root());
   uint64_t id = kIdAfterAnyOf050;

@@ -2,9 +2,9 @@
 // file's own memory for as long as it lasts, so the two never differ.
 #pragma once
 
+#include "channel/file_request.h"
 #include "posix/base/allocator.h"
 #include "posix/base/byte_queue.h"
-#include "channel/file_request.h"
 
 namespace ccr::posix {
 
@@ -47,7 +47,8 @@ class Contents {
   // For `ccr cp --follow`. No call here may touch a byte below trimmed(), but for resize(0).
   struct History {
     channel::PrefixDigest trimmed;
-    bool is_rewritten = false;  // since it was last empty, it has grown otherwise than by appending, or changed
+    bool is_rewritten =
+        false;  // since it was last empty, it has grown otherwise than by appending, or changed
   };
   size_t trimmed() const { return history_.trimmed.size; }
   const History& history() const { return history_; }
@@ -72,7 +73,7 @@ class Contents {
   size_t size_ = 0;
   History history_;
   channel::PrefixDigest digested_;  // at least what is trimmed
-  Map<size_t, Page> pages_;  // by index
+  Map<size_t, Page> pages_;         // by index
 };
 
 }  // namespace ccr::posix

@@ -41,7 +41,7 @@ struct Node : std::enable_shared_from_this<Node> {
   int shared_locks = 0;  // of flock, like the next two
   bool has_exclusive_lock = false;
   std::shared_ptr<File> lock_queue;
-  uint64_t trimmer = 0;  // the last follower that has trimmed it,
+  uint64_t trimmer = 0;    // the last follower that has trimmed it,
   Moment trimmer_heard{};  // and when
 };
 

@@ -16,6 +16,6 @@ IntervalTimer* childs_alarm();  // if so
 void abandon_child();           // as the program ends
 
 [[noreturn]] void resume_as_child();  // in its process, once that has the snapshot
-void keep_childs_snapshot();  // before an epoch ends
+void keep_childs_snapshot();          // before an epoch ends
 
 }  // namespace ccr::posix

@@ -303,8 +303,9 @@ bool has_shared_mappings() {
 }
 
 bool has_private_mapping(const Node& file) {
-  return file.has_private_mappings &&
-         std::ranges::any_of(*mappings, [&](const auto& entry) { return entry.second.source.get() == &file; });
+  return file.has_private_mappings && std::ranges::any_of(*mappings, [&](const auto& entry) {
+           return entry.second.source.get() == &file;
+         });
 }
 
 Vector<ByteView> mapped_stacks() {

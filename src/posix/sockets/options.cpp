@@ -30,7 +30,14 @@ constexpr Option kKept[] = {{SOL_SOCKET, SO_REUSEADDR},
                             {IPPROTO_TCP, TCP_DEFER_ACCEPT},
                             {IPPROTO_TCP, TCP_USER_TIMEOUT},
                             {IPPROTO_TCP, TCP_NOTSENT_LOWAT},
+                            {SOL_SOCKET, SO_BROADCAST},
                             {IPPROTO_IP, IP_TOS},
+                            {IPPROTO_IP, IP_MULTICAST_IF},
+                            {IPPROTO_IP, IP_MULTICAST_LOOP, {1}},
+                            {IPPROTO_IP, IP_MULTICAST_TTL, {1}},
+                            {IPPROTO_IPV6, IPV6_MULTICAST_IF},
+                            {IPPROTO_IPV6, IPV6_MULTICAST_LOOP, {1}},
+                            {IPPROTO_IPV6, IPV6_MULTICAST_HOPS, {1}},
                             {IPPROTO_IPV6, IPV6_TCLASS},
                             {IPPROTO_IPV6, IPV6_V6ONLY}};
 
@@ -52,11 +59,11 @@ Duration* find_limit(Socket& socket, int level, int name) {
 std::optional<int> find_fact(const Socket& socket, int name) {
   switch (name) {
     case SO_TYPE:
-      return SOCK_STREAM;
+      return socket.is_udp ? SOCK_DGRAM : SOCK_STREAM;
     case SO_DOMAIN:
       return socket.local.family;
     case SO_PROTOCOL:
-      return socket.is_unix() ? 0 : int{IPPROTO_TCP};
+      return socket.is_unix() ? 0 : socket.is_udp ? int{IPPROTO_UDP} : int{IPPROTO_TCP};
     case SO_ACCEPTCONN:
       return socket.listens;
     case SO_ERROR:
@@ -79,10 +86,12 @@ long set_option(Socket& socket, int level, int name, const void* value, socklen_
   if (level != SOL_SOCKET && socket.is_unix()) return -EOPNOTSUPP;
   const Option* const known = find_option(kKept, level, name);
   if (known == nullptr) return refuse_option(level, name);
-  if (size < size_of(*known)) return -EINVAL;
+  const bool is_one_byte = level == IPPROTO_IP && size != 0 && size < sizeof(int);
+  if (size < size_of(*known) && !is_one_byte) return -EINVAL;
   Option* option = find_option(socket.options, level, name);
   if (option == nullptr) option = &socket.options.emplace_back(*known);
-  std::memcpy(option->value.data(), value, size_of(*known));
+  option->value = {};
+  std::memcpy(option->value.data(), value, is_one_byte ? 1 : size_of(*known));
   return 0;
 }
 
@@ -102,6 +111,11 @@ long get_option(Socket& socket, int level, int name, void* to, socklen_t* size) 
 }
 
 }  // namespace
+
+int Socket::option(int level, int name) const {
+  const Option* const set = find_option(options, level, name);
+  return (set != nullptr ? set : find_option(kKept, level, name))->value[0];
+}
 
 bool Socket::has_option(int level, int name) const {
   const Option* const option = find_option(options, level, name);

@@ -4,6 +4,7 @@
 #include "posix/base/calls.h"
 #include "posix/descriptors/table.h"
 #include "posix/descriptors/transfer.h"
+#include "posix/sockets/datagrams.h"
 #include "posix/sockets/ports.h"
 #include "posix/threads/scheduler.h"
 
@@ -17,13 +18,17 @@ long check_kind(int family, int type_and_flags, int protocol) {
   const uint32_t kind = type << 16 | (family & UINT16_MAX);
   if (family != AF_INET && family != AF_INET6 && family != AF_UNIX)
     return refuse(EAFNOSUPPORT, Reason::kSocketKind, kind);
+  if (type == SOCK_DGRAM && family != AF_UNIX)
+    return protocol == 0 || protocol == IPPROTO_UDP ? 0 : refuse_variant(EPROTONOSUPPORT, protocol);
   if (type != SOCK_STREAM) return refuse(EPROTONOSUPPORT, Reason::kSocketKind, kind);
   return protocol == 0 || protocol == IPPROTO_TCP ? 0 : refuse_variant(EPROTONOSUPPORT, protocol);
 }
 
 long create_socket(int family, int type, int protocol) {
   if (const long result = check_kind(family, type, protocol)) return result;
-  return install(make<Socket>(family), type);
+  const auto socket = make<Socket>(family);
+  socket->is_udp = (type & ~kTypeFlags) == SOCK_DGRAM;
+  return install(socket, type);
 }
 
 long create_pair(int family, int type, int protocol, int* fds) {
@@ -37,14 +42,21 @@ long create_pair(int family, int type, int protocol, int* fds) {
 long bind_to(Socket& socket, const sockaddr* wish, socklen_t size) {
   Address address{socket.local.family};
   const long result = address.read(wish, size);
-  return result != 0 ? result : bind_socket(socket, address);
+  if (result != 0 || !socket.is_udp) return result != 0 ? result : bind_socket(socket, address);
+  if (address.port != 0) report(Reason::kIncomingDatagram);
+  socket.local = address;
+  return 0;
 }
 
 long connect_to(Socket& socket, const sockaddr* wish, socklen_t size) {
+  if (socket.is_udp && size >= sizeof wish->sa_family && wish->sa_family == AF_UNSPEC)
+    return socket.peer = Address::any(socket.local.family), 0;
   Address address{socket.local.family};
-  const long result = address.read(wish, size);
-  return result != 0 ? result : connect_socket(socket, address);
+  if (const long result = address.read(wish, size)) return result;
+  return socket.is_udp ? connect_datagrams(socket, address) : connect_socket(socket, address);
 }
+
+long listen_on(Socket& socket) { return socket.is_udp ? -EOPNOTSUPP : start_listening(socket); }
 
 long accept_with(Socket& listener, sockaddr* peer, socklen_t* size, int flags) {
   if ((flags & ~kTypeFlags) != 0) return -EINVAL;
@@ -81,7 +93,8 @@ long tell_own_address(Socket& socket, sockaddr* to, socklen_t* size) {
 }
 
 long tell_peer(Socket& socket, sockaddr* to, socklen_t* size) {
-  if (!socket.stream || socket.stream->dial_status() != 0) return -ENOTCONN;
+  if (socket.is_udp ? socket.peer.port == 0 : !socket.stream || socket.stream->dial_status() != 0)
+    return -ENOTCONN;
   socket.peer.tell(to, size);
   return 0;
 }
@@ -116,19 +129,34 @@ long receive_message(Socket& socket, msghdr* message, int flags) {
   return result;
 }
 
-long send_parts(Socket& socket, Parts parts, int flags) {
-  constexpr int kKnown = MSG_DONTWAIT | MSG_NOSIGNAL | MSG_MORE | MSG_EOR | MSG_DONTROUTE;
-  return (flags & ~kKnown) != 0 ? refuse_variant(EOPNOTSUPP, flags & ~kKnown)
-                                : write_to(&socket, parts, flags);
+long send_parts(Socket& socket, Parts parts, int flags, const sockaddr* to, socklen_t to_size) {
+  constexpr int kKnown = MSG_DONTWAIT | MSG_NOSIGNAL | MSG_EOR | MSG_DONTROUTE;
+  if (const int unknown = flags & ~(kKnown | (socket.is_udp ? MSG_CONFIRM : MSG_MORE)))
+    return refuse_variant(EOPNOTSUPP, unknown);
+  if (!socket.is_udp || to == nullptr) return write_to(&socket, parts, flags);
+  Address address{socket.local.family};
+  const long result = address.read(to, to_size);
+  return result != 0 ? result : send_datagram(socket, parts, address);
 }
 
-long send_bytes(Socket& socket, void* from, size_t size, int flags) {
-  return send_parts(socket, {{iovec{from, size}}}, flags);
+long send_bytes(Socket& socket, void* from, size_t size, int flags, const sockaddr* to, socklen_t to_size) {
+  return send_parts(socket, {{iovec{from, size}}}, flags, to, to_size);
 }
 
 long send_message(Socket& socket, const msghdr* message, int flags) {
   if (const cmsghdr* control = CMSG_FIRSTHDR(message)) return refuse_variant(EINVAL, control->cmsg_type);
-  return send_parts(socket, {message->msg_iov, message->msg_iovlen}, flags);
+  return send_parts(socket, {message->msg_iov, message->msg_iovlen}, flags,
+                    static_cast<const sockaddr*>(message->msg_name), message->msg_namelen);
+}
+
+long send_messages(Socket& socket, mmsghdr* messages, unsigned count, int flags) {
+  if (!socket.is_udp) return refuse_variant(EOPNOTSUPP, SOCK_STREAM);
+  for (unsigned done = 0; done < count; ++done) {
+    const long result = send_message(socket, &messages[done].msg_hdr, flags);
+    if (result < 0) return done != 0 ? done : result;
+    messages[done].msg_len = result;
+  }
+  return count;
 }
 
 template <auto kFunction>
@@ -142,7 +170,7 @@ void define_socket_calls() {
   define(SYS_socket, create_socket);
   define(SYS_socketpair, create_pair);
   define_on_socket<bind_to>(SYS_bind);
-  define_on_socket<start_listening>(SYS_listen);
+  define_on_socket<listen_on>(SYS_listen);
   define_on_socket<connect_to>(SYS_connect, AfterSignal::kRestarts);
   define_on_socket<shut_down>(SYS_shutdown);
   define_on_socket<tell_own_address>(SYS_getsockname);
@@ -152,6 +180,7 @@ void define_socket_calls() {
   define_on_socket<receive>(SYS_recvfrom, AfterSignal::kRestarts);
   define_on_socket<receive_message>(SYS_recvmsg, AfterSignal::kRestarts);
   define_on_socket<send_bytes>(SYS_sendto, AfterSignal::kRestarts);
+  define_on_socket<send_messages>(SYS_sendmmsg, AfterSignal::kRestarts);
   define_on_socket<send_message>(SYS_sendmsg, AfterSignal::kRestarts);
 }
 

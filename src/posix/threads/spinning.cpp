@@ -30,7 +30,8 @@ void set_real_timer(Duration length) {
 
 // These take long, so an interrupt mostly comes just after one.
 bool follows_waiting_instruction(uintptr_t instruction) {
-  constexpr std::string_view kPause = "\xf3\x90", kReadCycles = "\x0f\x31", kReadCyclesAndCore = "\x0f\x01\xf9";
+  constexpr std::string_view kPause = "\xf3\x90", kReadCycles = "\x0f\x31",
+                             kReadCyclesAndCore = "\x0f\x01\xf9";
   const size_t size = std::min(instruction % kPageSize, kReadCyclesAndCore.size());
   const std::string_view before(reinterpret_cast<const char*>(instruction - size), size);
   return before.ends_with(kPause) || before.ends_with(kReadCycles) || before.ends_with(kReadCyclesAndCore);
@@ -47,7 +48,8 @@ uint32_t hash_of(const Registers& registers) {
 }
 
 Duration turn_of(const Habits& habits) {
-  const bool is_awaited = has_loose_ends() || has_open_requests() || runtime::later_input() != runtime::Waiting::kNothing;
+  const bool is_awaited =
+      has_loose_ends() || has_open_requests() || runtime::later_input() != runtime::Waiting::kNothing;
   return std::clamp(habits.turn, kShortestTurn, is_awaited ? kLongestTurnBeforeReply : kLongestTurn);
 }
 

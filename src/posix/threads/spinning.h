@@ -24,7 +24,7 @@ class TurnWatch {
 };
 
 // For the current thread.
-void sample_registers(const Registers& registers);  // as it is preempted
+void sample_registers(const Registers& registers);                    // as it is preempted
 enum class IdleCall : uint8_t { kClock = 1, kPoll = 4, kYield = 8 };  // by the microseconds that each excuses
 inline void note_idle_call(IdleCall call) {
   scratch().idle_calls = std::min(scratch().idle_calls, INT32_MAX / 2) + static_cast<int>(call);

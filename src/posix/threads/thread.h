@@ -36,8 +36,8 @@ enum class Awaited : uint8_t { kOther, kClients, kLock, kTime };  // the second 
 
 // What spinning.h has learnt of a thread.
 struct Habits {
-  bool is_restless = false;  // its last turn ended without a wait
-  bool needs_timer = false;  // it has spun until it was preempted
+  bool is_restless = false;       // its last turn ended without a wait
+  bool needs_timer = false;       // it has spun until it was preempted
   bool has_spun_unasked = false;  // with no request
   uint8_t spin_score = 0;
   uint8_t next_sample = 0;

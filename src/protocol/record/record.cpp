@@ -19,6 +19,10 @@ std::vector<uint16_t> Spec::ports() const {
   return all;
 }
 
+std::vector<PortMapping> Spec::mappings() const {
+  return port_map.empty() ? std::vector<PortMapping>{{port, port}} : port_map;
+}
+
 PortMapping Spec::mapping_of(uint16_t own_port) const {
   const auto found = std::ranges::find(port_map, own_port, &PortMapping::port);
   return found != port_map.end() ? *found : PortMapping();
@@ -165,9 +169,11 @@ CCR_JSON_FIELDS(Spec, id, name, heap_bytes, image_bytes, port, program_hash, arg
 
 // 0.5.0 would drop a field that it does not know, and so serve the workload through gateways, or within one
 // rack. So an address is written in the place of the port's number, and `survives_rack` in that of the rack's
-// name. 0.5.0 cannot read such a spec, wherever it meets one.
+// name, and `publications` beside the destinations. 0.5.0 cannot read such a spec, wherever it meets one.
 void to_json(Json& json, const Spec& spec) {
   fields::to_json(json, spec);
+  if (!spec.publications.empty())
+    json["destinations"] = Json::object({{"connect", spec.destinations}, {"publish", spec.publications}});
   if (spec.has_address()) json["port"] = Json::object({{"address", spec.address}, {"number", spec.port}});
   if (spec.survives_rack) json["rack"] = Json::object({{"survives", spec.rack}});
 }
@@ -176,10 +182,14 @@ void from_json(const Json& json, Spec& spec) {
   const auto is_object = [&](const char* field) {
     return json.contains(field) && json.at(field).is_object();
   };
+  spec.publications.clear();
+  if (is_object("destinations")) json.at("destinations").at("publish").get_to(spec.publications);
   spec.address.clear();
   spec.survives_rack = is_object("rack");
-  if (!is_object("port") && !spec.survives_rack) return fields::from_json(json, spec);
+  if (!is_object("port") && !is_object("destinations") && !spec.survives_rack)
+    return fields::from_json(json, spec);
   Json plain = json;
+  if (is_object("destinations")) plain["destinations"] = json.at("destinations").at("connect");
   if (is_object("port")) plain["port"] = json.at("port").at("number");
   if (spec.survives_rack) plain["rack"] = json.at("rack").at("survives");
   fields::from_json(plain, spec);

@@ -83,10 +83,12 @@ struct Spec {
   StreamKind streams = StreamKind::kPlain;
   std::vector<PortMapping> port_map{};      // empty for a lone `--port P`; otherwise `port` is its first
   std::vector<std::string> destinations{};  // HOST:PORT, of --connect
+  std::vector<std::string> publications{};  // IP:PORT, of --publish
   std::string address{};  // such as 10.0.5.17/24, which moves with its primary; empty if gateways serve it
   bool survives_rack = false;  // no reply leaves before a witness outside the primary's rack has it (W7)
 
   std::vector<uint16_t> ports() const;
+  std::vector<PortMapping> mappings() const;        // a lone `--port P` as P:P
   PortMapping mapping_of(uint16_t own_port) const;  // zeros for a lone `--port P`
   bool has_address() const { return !address.empty(); }
   std::string ip() const { return address.substr(0, address.find('/')); }

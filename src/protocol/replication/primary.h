@@ -90,6 +90,7 @@ class Primary {
   const Streams& streams() const { return holding_.streams; }
   const Gateways& gateways() const { return gateways_; }
   Queries& queries() { return gateways_.queries(); }
+  Datagrams& datagrams() { return gateways_.datagrams(); }
   void attach(AddressStream& address) { gateways_.attach(address); }
   bool may_commit_connections() const;           // in an epoch of its own
   Time lease_end() const { return lease_end_; }  // until then no successor releases anything (R6)

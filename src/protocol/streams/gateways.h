@@ -5,6 +5,7 @@
 #include "protocol/record/record_keeper.h"
 #include "protocol/streams/address_stream.h"
 #include "protocol/streams/closing.h"
+#include "protocol/streams/datagrams.h"
 #include "protocol/streams/dials.h"
 #include "protocol/streams/queries.h"
 #include "protocol/streams/trickle.h"
@@ -46,6 +47,7 @@ class Gateways {
   void end_epoch(Index index);  // after its updates are applied
   void release(Index index);
   void tick(bool may_release, bool behind_queue, Time now);
+  Datagrams& datagrams() { return datagrams_; }
   Queries& queries() { return queries_; }
 
   // A workload with an address has no gateway, and serves nobody until that stream is attached. It must stay
@@ -209,6 +211,7 @@ class Gateways {
   Dials dials_;
   uint64_t failed_dials_ = 0;
   Queries queries_;
+  Datagrams datagrams_;
   bool takes_turns_ = false;  // since a link was short, and until the backlog is fed
   std::deque<Fed> fed_;
   std::deque<Bytes> arrivals_;

@@ -56,6 +56,8 @@ std::vector<StreamUpdate> Gateways::take_updates(ByteView output, uint64_t event
       append_event(stream, *event);
     } else if (event->connection == kNoConnection) {
       queries_.on_output(*event);
+    } else if (event->connection == kDatagramConnection) {
+      datagrams_.add(event->data);
     }
   }
 
@@ -76,6 +78,7 @@ std::vector<StreamUpdate> Gateways::take_updates(ByteView output, uint64_t event
 }
 
 void Gateways::end_epoch(Index index) {
+  datagrams_.end_epoch(index);
   Mark& mark = marks_.emplace_back(Mark{index, streams_.progress(), events_consumed_, {}});
   for (const auto& [id, stream] : streams_.live())
     mark.offsets.push_back({id, {stream.consumed, stream.output.end()}});

@@ -29,6 +29,14 @@ def connect_by_tls(port, folder):
     return connect(port, ssl.create_default_context(cafile=folder / "cert.pem"))
 
 
+def count_lines(port, _me, _folder):
+    link, replies = connect(port)
+    for count in itertools.count(1):
+        link.sendall(b"\n")
+        assert int(replies.readline()) == count
+        yield
+
+
 def use_redis(port, me, _folder, open_link=connect):
     link, replies = open_link(port)
 

@@ -52,6 +52,26 @@ MaxConnectionsIP = 0
 MaxPenaltyTime = 0
 PingTimeout = 3600
 """
+NGINX = """daemon off;
+master_process off;
+pid /run/nginx.pid;
+events {}
+http {
+  access_log off;
+  keepalive_requests 1000000;
+  client_body_temp_path /tmp/body;
+  server { listen 80; root /var/lib; dav_methods PUT DELETE MKCOL MOVE; }
+}
+"""
+COUNTER = """import asyncio
+async def serve(reader, writer):
+    count = 0
+    while await reader.readline():
+        writer.write(b"%d\\n" % (count := count + 1))
+async def main():
+    await (await asyncio.start_server(serve, "0.0.0.0", 7000)).serve_forever()
+asyncio.run(main())
+"""
 LIGHTTPD = """server.document-root = "/var/lib"
 server.port = 80
 server.max-keep-alive-requests = 65535
@@ -90,6 +110,11 @@ def proxy_flags(folder, source, port, settings):
     return [*files, "--connect", f"localhost:{port_of_counterparty(port)}"]
 
 
+def python_flags(folder, source, _port):
+    (folder / "counter.py").write_text(COUNTER)
+    return [f"--file={folder}/counter.py", f"--file={source}/Lib:/usr/local/lib/python3.11"]
+
+
 @dataclass(frozen=True)
 class Server:
     package: str
@@ -124,6 +149,11 @@ SERVERS = {
     "lighttpd": configured(
         "lighttpd", "static/build/lighttpd", ["-D", "-f"], LIGHTTPD, 80, clients.use_webdav
     ),
+    "nginx": configured(
+        "nginx", "objs/nginx", ["-p", "/tmp", "-e", "stderr", "-c"], NGINX, 80, clients.use_webdav
+    ),
+    "python": Server("python3.11", "python", ["counter.py"], 7000, clients.count_lines, python_flags),
+    "rust": Server("rust", "counter", [], 7000, clients.count_lines),
     "stunnel": proxy("stunnel4", "src/stunnel", [], STUNNEL, clients.use_redis_by_tls),
     "webdis": proxy("webdis", "webdis", [], WEBDIS, clients.use_webdis),
     "ordermatch": quickfix("ordermatch/.libs/ordermatch", partial(use_fix, True), acceptor_flags),

@@ -249,7 +249,7 @@ CASE(lack_what_no_save_needs) {
   std::ignore = mmap(nullptr, 1, PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   inotify_init();
   std::ignore = dlsym(RTLD_NEXT, "pthread_create");  // as jemalloc does
-  socket(AF_INET, SOCK_DGRAM, 0);
+  socket(AF_UNIX, SOCK_DGRAM, 0);
 }
 
 CASE(exit_on_sighup) {

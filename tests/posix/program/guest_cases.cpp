@@ -23,7 +23,7 @@ CASE(refusals) {
   alignas(4096) static char page[4096] = {1};
   SHOW(execl("/bin/true", "true", nullptr));
   SHOW(inotify_init());
-  SHOW(socket(AF_INET, SOCK_DGRAM, 0));
+  SHOW(socket(AF_UNIX, SOCK_DGRAM, 0));
   SHOW(connect(socket(AF_INET, SOCK_STREAM, 0), reinterpret_cast<const sockaddr*>(&other), sizeof other));
   SHOW(setsockopt(client(), SOL_SOCKET, SO_OOBINLINE, &on, sizeof on));
   SHOW(mprotect(page, sizeof page, PROT_READ));

@@ -1,7 +1,11 @@
-// What a program is given from outside, for tests/ops/test_trading_server.py.
+// What a program is given from outside, and what is taken from it.
+#include <sys/mman.h>
+#include <sys/sendfile.h>
+
 #include <ctime>
 #include <fstream>
 #include <sstream>
+#include <tuple>
 
 #include "tests/posix/program/cases.h"
 
@@ -25,6 +29,32 @@ CASE(show_file) {
   std::ifstream file(hear());
   note(file ? (std::ostringstream() << file.rdbuf()).str() : "missing");
 }
+
+CASE(replay) { note(take(open("journal", O_RDONLY))); }
+
+CASE(append) {
+  const int fd = open("journal", O_WRONLY | O_CREAT | O_APPEND, 0644);
+  const std::string text = hear();
+  write(fd, text.data(), text.size());
+  close(fd);
+}
+
+CASE(use_first_page) {
+  const int fd = open("journal", O_RDWR);
+  char byte = 0;
+  off_t start = 0;
+  SHOW(pread(fd, &byte, 1, 4095));
+  SHOW(pwrite(fd, &byte, 1, 0));
+  SHOW(sendfile(client(), fd, &start, 1));
+  SHOW(mmap(nullptr, 1, PROT_READ, MAP_PRIVATE, fd, 0));
+  SHOW(ftruncate(fd, 1));
+  SHOW(lseek(fd, 0, SEEK_END));
+}
+
+CASE(rewrite) { pwrite(open("journal", O_WRONLY), "!", 1, 10); }
+CASE(preallocate) { ftruncate(open("journal", O_WRONLY), 1 << 20); }
+CASE(empty_journal) { truncate("journal", 0); }
+CASE(map_journal) { std::ignore = mmap(nullptr, 1, PROT_READ, MAP_SHARED, open("journal", O_RDONLY), 0); }
 
 CASE(write_file) { std::ofstream(hear()) << "its own"; }
 
