@@ -176,7 +176,7 @@ def test_ports_change_and_clients_stay(scope, cluster, binaries, tmp_path):
     assert Client(scope, second).ask("") == "500"
 
     successor = Process(scope, "successor", [*cluster.process("gateway1")["argv"], "--take-over"], tmp_path)
-    successor.wait_for_output("took over")
+    successor.wait_for_output("serves on")
     expect(cluster, 0, "set", "app", f"--port={second}:7000", f"--port={third}:7001")
     with pytest.raises(ConnectionRefusedError):
         Client(scope, first)

@@ -20,7 +20,7 @@ void run_to_trap(int guest, __ptrace_request how, bool is_running = false) {
     CCR_CHECK(::waitpid(guest, nullptr, 0) == guest &&
               ::ptrace(PTRACE_GETSIGINFO, guest, nullptr, &stop) == 0);
     if (stop.si_signo == SIGTRAP) return;
-    signal = stop.si_signo == SIGPROF ? 0 : stop.si_signo;
+    signal = stop.si_signo == SIGPROF || stop.si_signo == SIGALRM ? 0 : stop.si_signo;
   }
 }
 

@@ -50,6 +50,7 @@ struct Scratch {
   bool was_sampled;     // this turn has ended by a preemption,
   bool sample_spins;    // at what looks like a loop that waits
   bool epoch_has_work;  // a thread that does not spin has run in it
+  Duration real_timer;  // its length, or 0 if it is not set
   Duration idle_since;  // or 0
 
   // For threads/requests.cpp.

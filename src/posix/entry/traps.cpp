@@ -78,10 +78,10 @@ void on_tick(int signal, siginfo_t* /*info*/, void* context) {
   if (!is_slice_over()) scratch().ticks_left = signal == SIGALRM ? 0 : scratch().ticks_left - 1;
   auto& interrupted = *static_cast<ucontext_t*>(context);
   const greg_t* registers = interrupted.uc_mcontext.gregs;
-  if (is_slice_over() && !scratch().in_layer && runtime::is_state(registers[REG_RSP]) &&
-      !is_on_layer_stack(registers[REG_RSP]) && can_resume_anywhere(registers[REG_RIP])) {
-    divert(interrupted, kTick);
-  }
+  const bool preempts = is_slice_over() && !scratch().in_layer && runtime::is_state(registers[REG_RSP]) &&
+                        !is_on_layer_stack(registers[REG_RSP]) && can_resume_anywhere(registers[REG_RIP]);
+  if (preempts) divert(interrupted, kTick);
+  if (signal == SIGALRM) on_turn_over(preempts);
 }
 
 // A handler may be preempted too, or never return. The lines of one that has left by longjmp stay until the

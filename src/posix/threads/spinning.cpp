@@ -13,7 +13,6 @@ namespace {
 
 // A turn doubles while its thread works. The second bounds it while a client waits.
 constexpr Duration kShortestTurn = 15us, kLongestTurnBeforeReply = 60us, kLongestTurn = 480us;
-constexpr timeval kRetryInterval{0, 50};  // for a thread that could not be stopped where it was
 // A sample may miss the `pause`, so a few that do must not end the guess.
 constexpr int kScoreOfASpin = 4, kHighestScore = 16;
 // A nap is a small share of the time since the last work, so a short wait on the clock stays exact.
@@ -24,7 +23,8 @@ Duration machine_time() { return guest::monotonic_now().time_since_epoch(); }
 
 // The timer on CPU time has the grain of Linux's tick.
 void set_real_timer(Duration length) {
-  const itimerval timer{length != 0ns ? kRetryInterval : timeval{}, as_timeval(length)};
+  scratch().real_timer = length;
+  const itimerval timer{{}, as_timeval(length)};
   guest::system_call(SYS_setitimer, ITIMER_REAL, &timer, nullptr, guest::kOwnCallMark);
 }
 
@@ -63,8 +63,7 @@ TurnWatch::TurnWatch(Thread& thread) : thread_(thread) {
   }
   scratch().idle_calls = 0;
   scratch().was_sampled = false;
-  is_timed_ = !scratch().is_child && (habits.needs_timer || is_in_busy_slice());
-  if (is_timed_) set_real_timer(turn_of(habits));
+  if (!scratch().is_child && (habits.needs_timer || is_in_busy_slice())) set_real_timer(turn_of(habits));
   began_ = machine_time();
 }
 
@@ -77,7 +76,7 @@ TurnWatch::~TurnWatch() {
   Habits& habits = thread_.habits;
   const bool is_restless = thread_.state == Thread::State::kRunnable;
   const bool spins = is_restless && has_spun();
-  if (is_timed_) set_real_timer(0ns);
+  if (scratch().real_timer != 0ns) set_real_timer(0ns);
   if (habits.is_restless != is_restless) habits.is_restless = is_restless;
   if (!is_restless) [[likely]] {
     scratch().epoch_has_work = true;
@@ -96,6 +95,12 @@ TurnWatch::~TurnWatch() {
   // Any other thread that spins in a request may be hanging, which must be undone.
   if (thread_.has_request && habits.has_spun_unasked && !owes_answer(thread_) && can_others_serve())
     end_request(thread_);
+}
+
+// Ever later, or on a slow machine the signals might leave the thread no time.
+void on_turn_over(bool is_preempted) {
+  if (is_preempted) scratch().real_timer = 0ns;
+  if (scratch().real_timer != 0ns) set_real_timer(std::min<Duration>(2 * scratch().real_timer, 4ms));
 }
 
 // A loop that only reads has few states, so its registers come again.

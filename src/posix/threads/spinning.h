@@ -20,8 +20,9 @@ class TurnWatch {
 
   Thread& thread_;
   Duration began_{};  // or 0, for a thread that has only ever waited properly
-  bool is_timed_ = false;
 };
+
+void on_turn_over(bool is_preempted);  // in the handler of SIGALRM
 
 // For the current thread.
 void sample_registers(const Registers& registers);                    // as it is preempted

@@ -1,0 +1,42 @@
+# Threads that spin
+
+Trading servers wait by spinning. A guest's threads take turns on one core, and a turn lasted until a tick of Linux's, so each hand-over between two spinners took 4 ms or more. An order took 10 to 14 ms, against 0.6 with threads that block.
+
+## Ending a spinner's turn
+
+| Option | Verdict |
+|---|---|
+| The passes yield at `pause` and at atomic loads | It misses Rust, prebuilt libraries and `volatile`, and slows guests with callbacks. Not built |
+| Park a spinner until its word changes | Nothing says which word, and a loop on the clock has none. Not built |
+| **A timer on the real clock, for those threads alone** | Chosen |
+
+[preemption.md](preemption.md) rejected that timer, since it must be set around each callback. Now it is set only for a thread that has once outlasted a slice, so a server that blocks makes no new system call.
+A turn starts at 15 µs, and doubles while the thread seems to work: up to 60 µs while a client waits, and otherwise 480. So latency depends little on guessing right.
+
+The first version repeated the signal every 50 µs until the thread could be stopped. Under a tracer, which is slower than that, the thread never ran again. The handler now sets the timer anew, each time for twice as long.
+
+## Guessing that it spins
+
+Any of these will do: the preemption came just after `pause` or `rdtsc`; the registers are as at one of its last eight preemptions; or readings of the clock, empty polls and yields account for the turn's time.
+A loop on a bare load that also counts has new registers each time, and passes for work.
+
+## An idle server
+
+A spinner changes state all the time, if only its saved registers. But nobody has seen an epoch that has neither input nor output, so it need never end: a failover goes back to an older spin.
+The layer therefore restarts such an epoch's age at each turn. It still ends at the limit on dirty pages, or when the host asks. The host counts none of that time as work that a failover would redo, or the workload would show as `unprotected` after a while.
+
+A wrong guess costs a worker its naps, and its unseen progress at a failover. A thread that spins within a request keeps it, unless it has been seen to spin without one, since a hang must still be undone.
+
+## Numbers
+
+`tests/posix/spin-speed`: one client, a request every 2 ms, and three threads that hand each on. Two runs on twelve cores of a machine that was otherwise busy.
+
+| The threads | Median, ms | Epochs in an idle second | Idle guest's share of a core |
+|---|--:|--:|--:|
+| Block | 0.82, 0.68 | 0, 0 | 0% |
+| `pause`, and count | 0.89, 0.79 | 0, 0 | 18% |
+| Load | 0.84, 0.76 | 0, 0 | 13% |
+| Load, and count | 1.20, 1.18 | 41, 42 | 100% |
+| Read the clock | 0.85, 0.74 | 1, 1 | 12% |
+| Poll | 1.53, 0.69 | 0, 0 | 4% |
+| `sched_yield` | 0.66, 0.70 | 0, 0 | 3% |
