@@ -1,4 +1,4 @@
-"""--publish: a datagram leaves only once its epoch is released, and only for the workload that was told to."""
+"""--publish: a datagram leaves only once its epoch is released, and only if the workload was told to."""
 
 import signal
 import socket

@@ -28,12 +28,12 @@ RECIPES = {
     # As debian/rules does.
     "webdis": "CFLAGS='-O2 -Isrc -Isrc/http-parser' LDFLAGS='-levent -pthread -lhiredis -ljansson -lb64'"
     " make HIREDIS_OBJ= JANSSON_OBJ= B64_OBJS=",
-    "nginx": '([ -e Makefile ] || ./configure --with-cc="$CC" --with-http_dav_module --without-http_rewrite_module'
-    " --without-http_gzip_module) && make -f objs/Makefile binary",
+    "nginx": '([ -e Makefile ] || ./configure --with-cc="$CC" --with-http_dav_module'
+    " --without-http_rewrite_module --without-http_gzip_module) && make -f objs/Makefile binary",
     # A guest has no dlopen, so the modules that the server imports are built in.
     "python3.11": "printf '*static*\\n' >Modules/Setup.local"
-    " && sed -En 's/^#((_socket|select|math|array|_struct|binascii|_contextvars|_posixsubprocess|fcntl) )/\\1/p'"
-    " Modules/Setup >>Modules/Setup.local && ([ -e config.status ] || ./configure) && make python",
+    " && sed -En 's/^#((_socket|select|math|array|_struct|binascii|_contextvars|_posixsubprocess|fcntl) )"
+    "/\\1/p' Modules/Setup >>Modules/Setup.local && ([ -e config.status ] || ./configure) && make python",
     "rust": f'rustc -O -C linker="$CC" {Path(__file__).with_name("counter.rs")}',
     "quickfix": f"touch ChangeLog && mkdir -p lib && {CONFIGURE} --enable-static CXXFLAGS='-O2 -std=c++14')"
     " && make -C src/C++ SUBDIRS= && make -C examples/executor/C++ executor"
