@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cli/jobs.h"
+#include "control/full_of_log.h"
 #include "protocol/record/legacy.h"
 
 namespace ccr::cli {
@@ -267,6 +268,12 @@ WorkloadStatus assess(const protocol::Record& record, const Reports& reports) {
                         describe_unusable(record, reports)};
   add_awaited(status, (*primary)->awaited);
   if (!status.report.throttled.empty()) status.report.throttled += describe_replicas(status.record, reports);
+  for (const protocol::Member& replica : status.record.replicas) {
+    const auto asked = reports.find(replica.address);
+    if (asked != reports.end() && problem_of(replica, asked->second).ends_with(control::kFullOfHeldLog) &&
+        !status.is(State::kProtected))
+      status.report.reason += fmt::format("; witness {}: {}", replica.host, control::kFullOfHeldLog);
+  }
   return status;
 }
 

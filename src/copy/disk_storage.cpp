@@ -2,6 +2,8 @@
 
 #include "base/priority.h"
 #include "base/thread.h"
+#include "control/full_of_log.h"
+
 namespace ccr::copy {
 namespace {
 
@@ -65,9 +67,8 @@ std::string DiskStorage::describe_delay(Time now) const {
   if (const auto percent = restored_percent_.lock())
     return fmt::format("a restore has read {}% of it", percent->load());
   if (const witness::Wait wait = store_->wait(); wait != witness::Wait::kNone) {
-    return wait == witness::Wait::kForMerge
-               ? "its disk is nearly full, and a merge is making room"
-               : "its disk is nearly full of log that an archive, or `ccr verify`, has yet to read";
+    return wait == witness::Wait::kForMerge ? "its disk is nearly full, and a merge is making room"
+                                            : std::string(control::kFullOfHeldLog);
   }
   if (!merge_behind_ || now - *merge_behind_ >= kMergeIsNewsFor) return "";
   return fmt::format("it is merging its log ({:.0f}% done), and its disk cannot keep up",

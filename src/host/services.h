@@ -57,13 +57,18 @@ struct Services final : copy::Keeper, copy::Services {
   Path bridges_folder() const { return data / "bridges"; }
   Path witness_path(protocol::CopyId id) const { return witness_folder() / folder_name(id); }
   Path bridge_path(protocol::CopyId id) const { return bridges_folder() / folder_name(id); }
-  witness::Options witness_options() const {
+  witness::Options witness_options() {
     const bool is_given = options.log_limit_bytes != 0;
     return {.log_limit = is_given ? options.log_limit_bytes : kGiB,
             .quick_write = witness::kHandOverTime,
             .merges_only_if_it_pays = !is_given,
             .least_log_to_renew = 32 * kMiB,
-            .disk = disk};
+            .disk = disk,
+            .borrow_memory = [this] {
+              return [this, loan = std::make_shared<copy::MemoryBudget::Booking>()](uint64_t bytes) {
+                return memory.lend(*loan, bytes);
+              };
+            }};
   }
 
   protocol::Member housed_here(const protocol::Member& member) const override {

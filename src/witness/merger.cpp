@@ -119,7 +119,11 @@ void Merger::consider() {
   const std::scoped_lock lock(mutex_);
   if (background_.stopped()) return room_.close();
   const Catalog::Surplus surplus = catalog_.surplus();
-  const bool is_filled = catalog_.manifest() != nullptr;
+  // Once a merge has touched the image, a restart takes all that the image needs for released.
+  const auto is_released = [](const Durable& all) {
+    return all.manifest && all.state.released.index >= all.manifest->exact_from;
+  };
+  const bool is_filled = is_released(catalog_.durable());
   const uint64_t held = surplus.released - (catalog_.doubt()->is_open() ? 0 : surplus.mergeable);
   held_bytes_ = is_filled ? held : 0;
   const DiskBudget::Room room = room_.declare(surplus, merging_);

@@ -121,8 +121,7 @@ Result<> write_and_discard(const Path& directory) {
 }
 
 Folder folder_at(const Path& directory, const Options& options, protocol::CopyId copy = 0) {
-  return {directory, copy, options.disk ? options.disk : std::make_shared<DiskBudget>(directory),
-          options.borrow_memory};
+  return options.disk ? Folder{directory, copy, options.disk} : Folder{directory, copy};
 }
 
 Result<> make_new_directory(const Path& directory) {
@@ -169,6 +168,7 @@ struct Store::State {
   State(Parts parts, const Options& options, Fd event)
       : folder(std::move(parts.folder)),
         log_limit(options.log_limit),
+        borrow_memory(options.borrow_memory),
         lock(std::move(parts.lock)),
         image(std::move(parts.image)),
         background(std::move(event)),
@@ -183,7 +183,9 @@ struct Store::State {
   static Result<CopyToRead> plan_reading(const std::shared_ptr<State>& state, Index index) {
     Result<ReplayPlan> plan = state->catalog.plan_snapshot(index);
     if (!plan) return tl::unexpected(Error{plan.error().message, ERANGE});
-    return CopyToRead{state->folder, state->image, std::move(*plan),
+    Folder borrowing = state->folder;
+    borrowing.borrow_memory = state->borrow_memory;
+    return CopyToRead{std::move(borrowing), state->image, std::move(*plan),
                       std::shared_ptr<Background>(state, &state->background)};
   }
 
@@ -222,6 +224,8 @@ struct Store::State {
 
   const Folder folder;
   const uint64_t log_limit;
+  const std::function<MemoryLoan()>
+      borrow_memory;  // not for merges, which take long and may outlive the lender
   const Fd lock;
   const std::shared_ptr<ImageFile> image;
   Background background;

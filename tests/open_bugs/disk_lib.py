@@ -2,12 +2,11 @@
 
 import os
 import shutil
-import subprocess
 import threading
 import time
 from contextlib import suppress
 
-from lab import BIN, Kv, now, sh
+from lab import Kv, now, sh
 
 
 def rebuild(lab, flags={}, disks={}, overcommit=False):
@@ -106,25 +105,3 @@ class Writer(threading.Thread):
 def describe(lab, name="kv"):
     status = lab.status(name)
     return f"{status['state']}: {status['reason']}"
-
-
-class SlowBackup(threading.Thread):
-    """`ccr backup kv -` into a pipe that takes about 600 KB a second, as a far site's link would."""
-
-    def __init__(self, lab):
-        super().__init__(daemon=True)
-        self.process = subprocess.Popen(
-            [BIN / "ccr", "backup", "kv", "-"], env=lab.env, stdout=subprocess.PIPE, start_new_session=True
-        )
-        lab.children.append(self.process)
-        self.pause = 0.1
-        assert self.process.stdout.read(1)
-        self.start()
-
-    def run(self):
-        while self.process.stdout.read(1 << 16):
-            time.sleep(self.pause)
-
-    def finish(self):
-        self.pause = 0
-        return self.process.wait(30)

@@ -56,7 +56,7 @@ def test_an_absent_archiver_is_named_when_it_holds_replies_and_gets_no_gap(start
     start_archiver(store, vault).kill()
     with ThreadPoolExecutor() as pool:
         writing = pool.submit(overwrite, store, 100, keys=8)
-        store.wait_for("the archive to be named", lambda row: "log that an archive" in str(row))
+        store.wait_for("the archive to be named", lambda row: "log that an archive" in row["reason"])
         archiver = Process(
             cluster.scope, "successor", cluster.control.command("archive", "kv", "--to", vault), cluster.logs
         )

@@ -195,20 +195,32 @@ TEST_F(LittleRoom, AReaderIsCutOffBeforeTheDiskFills) {
 TEST_F(LittleRoom, AScrubThatCrawlsGivesWayAndFindsNoDamage) {
   struct Crawl final : Pace {
     Result<> admit(size_t /*bytes*/) override {
-      if (is_slow) std::this_thread::sleep_for(500ms);
+      ++requests;
+      if (is_slow) std::this_thread::sleep_for(50ms);
       return {};
     }
     std::atomic<bool> is_slow = true;
+    int requests = 0;
   } crawl;
   size_.set(80 * kMiB + kWorkingBytes);
   Workload& workload = add(80);
   ASSERT_OK(workload.fill());
   ScrubCursor cursor{ScrubCursor::Part::kImage};
-  auto scrub = std::async([&] { return workload.store->check(cursor, crawl); });
-  const Result<> ran = workload.run(50);
+  crawl.is_slow = false;
+  ASSERT_OK(workload.store->check(cursor, crawl));
+  const int requests_of_a_slice = std::exchange(crawl.requests, 0);
+  crawl.is_slow = true;
+  int slices = 0;
+  auto scrub = std::async([&]() -> Result<> {
+    for (; crawl.is_slow; ++slices)
+      CCR_TRY(workload.store->check(cursor = {ScrubCursor::Part::kImage}, crawl));
+    return {};
+  });
+  const Result<> ran = workload.run(15);
   crawl.is_slow = false;
   ASSERT_OK(scrub.get());
   ASSERT_OK(ran);
+  EXPECT_GT(crawl.requests, slices * requests_of_a_slice) << "no slice began again";
   EXPECT_EQ(size_.refusals(), 0);
 }
 
@@ -256,6 +268,19 @@ TEST_F(LittleRoom, AWitnessThatFailedWithMergedLogGoesOnOnceItIsOpenedAgain) {
   Store::Opened opened = Store::open(scratch_ / "0", options_).value();
   EXPECT_TRUE(eventually([&] { return options_.disk->look().free > 16 * kMiB; }));
   workload.store = std::move(opened.store);
+}
+
+TEST_F(StoreTest, NoMergeMakesTheEntriesOfAFillPassForReleased) {
+  store_ = Store::create(directory_, test_member(), test_spec(), kTinyLog).value();
+  ASSERT_OK(store_->seed(history_.at(History::kFirst).checkpoint()));
+  ASSERT_OK(append_epochs(*store_, history_, 60));
+  const protocol::Index released = history_.last() - 1;
+  ASSERT_OK(wait_for(*store_, store_->append(history_.extend(1, true, 4))));
+  for (BlockNumber block = 0; block < History::kBlocks; ++block)
+    ASSERT_OK(store_->put(history_.block(block, block == 0 ? History::kFirst : history_.last())));
+  ASSERT_OK(store_->finish());
+  ASSERT_TRUE(eventually([&] { return !store_->merge_progress(); }));
+  EXPECT_EQ(reopen().value().base.index, released);
 }
 
 TEST_F(LittleRoom, OtherFilesLeaveAMergeItsRoomAndTakeHalfOfTheRest) {

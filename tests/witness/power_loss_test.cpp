@@ -93,7 +93,13 @@ class PowerLoss : public StoreTest {
     if (!manifest.filled_as_of.empty() &&
         manifest.filled_as_of.begin()->second > History::kFirst + History::kBlocks)
       fresh_images_.insert(manifest.checkpoint.position.checksum);
-    if (manifest.filled_as_of.size() > 1 && manifest.filled_as_of.rbegin()->second == 0) ++half_merged_;
+    if (manifest.filled_as_of.size() > 1 && manifest.filled_as_of.rbegin()->second == 0) {
+      ++half_merged_;
+      // At the log's end, later entries may have replaced a page that was changed twice over.
+      protocol::Index exact = manifest.exact_from;
+      while (driver.history().at(exact).entry.position.ends_epoch == 0) ++exact;
+      CCR_TRY(check_snapshot(*opened->store, driver.history(), exact));
+    }
     if (go_on) driver.resume(*state, opened->recovered);
     store_ = std::move(opened->store);
     close();
