@@ -47,6 +47,7 @@ So beyond 1,024 handshakes, a SYN gets a bare ACK whose number is a cookie, and 
 
 The owner answers challenges itself, 256 for each turn of its loop. On the whole cluster, 250,000 SYNs a second outran that and filled the ring, which also carries ARP. Open connections went on, but five new clients made only 6 connections in 45 s, amid failovers.
 So strangers now get half of the ring, and one that has sent a reset gets three quarters. The clients then made 53 in about 20 s, with no failover. That is still slow: a first SYN is lost as often as the flood's are, and its retry takes a second.
+So the filter now sends the same challenge itself when the ring has no room, and no SYN is lost. Both use SipHash, as a filter can call no library. That flood was not run again.
 
 ## Output is committed once
 
@@ -121,6 +122,5 @@ An IPv6 failover in a cluster's first two seconds took 2.4 s. The kernel asks fo
 
 ## Next
 
-- Send the challenge from the filter, so that no flood can outrun it.
 - Measure against plain sockets on a quiet machine, and try io_uring for the sends of one release.
 - Make a takeover's sockets while its first commit is under way.

@@ -2,7 +2,7 @@
 
 A client's connection ended at a gateway, and died with that machine. Now a workload may have an address that its primary's host serves. [address-tcp.md](address-tcp.md) has the part between the wire and a connection's bytes. This page has the part between those and replication.
 
-**It is not yet offered:** `ccr host --client-device` and `ccr create --address` work, but no help or page of the manual names them. The last section says what is missing.
+[recall.md](recall.md) has the pause. The last section says what is missing.
 
 ## The design
 
@@ -59,13 +59,19 @@ Reading at once makes many small epochs, so it takes up to twice the CPU. Twenty
 
 With 400 sessions at 20,000 requests a second, the three kills that were read paused for 252 to 274 ms. A request that the dead host never committed waits for its sender's timer of 200 ms, so some client always does. The target is 200.
 
+## Changing the address
+
+`ccr set --address` goes the way of a resize. A plain swap would leave a primary whose term began with the old address, and copies whose filters are for that. A succession brings new copies and a new term at once.
+
+- The stream's id also takes a number that each change draws. With the address alone, a workload that came back to one would meet a stream that is retired for good.
+- The old owner resets its clients once that record is sealed, since nobody will answer them there again.
+- Removing an address was built, and taken out. A host of 0.5.0 could then be handed entries that it cannot read.
+
 ## What is missing
 
-1. `ccr-sim` runs no workload with an address, so no mutation covers the join of `AddressStream` to a primary. Cluster tests and the soak do, and `tests/tcp/address_stream_test.cpp` has the stream by itself.
-2. A gateway exposes a copy whose disk went back (R8). An address does so only for a connection whose peer acknowledges too much, and it resets that one and serves on. `docs/promises.md` must say so.
-3. Slow peers' output is held in every replica's memory, up to 1 GiB, and neither spills nor counts in `MemoryBudget`.
-4. A standby whose client link has failed makes the workload `unprotected`, but is not replaced. A primary gives way only if its device loses its carrier or its address, and only to a ready standby.
-5. A halted workload answers no packet, so its clients retransmit until it goes on.
-6. `ccr set` cannot add, change or remove an address. There are no metrics of its clients, and no PROXY protocol.
-7. `bench/rack` keeps gateways as its default. Its hosts share two namespaces, so a packet passes the filters of all primaries, and it has no silent death. The 200 deaths in bursts have not been run.
-8. A reply is still copied three times on its way to a socket: twice in `Gateways::take_updates`, and once into its connection.
+1. The pause in a burst misses its targets, and 200 deaths have not been run: see [recall.md](recall.md).
+2. A gateway exposes a copy whose disk went back (R8). An address does so only for a connection whose peer acknowledges too much, and it resets that one and serves on.
+3. Slow peers' output counts in `MemoryBudget`, but does not spill, and its bound of 1 GiB does not shrink with the host's room.
+4. A client link that keeps its carrier and passes nothing is not noticed.
+5. A halted workload keeps its sockets, which answer with a shut window. It answers no ARP, since it has no lease, and nothing at all if its image went too.
+6. There is no PROXY protocol.

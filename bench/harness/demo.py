@@ -1,6 +1,7 @@
 """The story that scripts/demo tells: trade against a few matchers, kill a primary's host, lose nothing."""
 
 import argparse
+import os
 import secrets
 import signal
 import statistics
@@ -12,8 +13,10 @@ from harness.control import Control, Status, Workload
 from harness.faults import longest_wait_ms
 from harness.load import UNTIL_STOPPED, Load, slices_between
 from harness.local_cluster import GATEWAYS, LocalCluster
+from harness.network import Segment, ip_of
 from harness.options import DEFAULT_BIN
 from harness.processes import program, run, signal_group
+from harness.sandbox import CLONE_NEWNET, call_libc
 from harness.scope import Failure, Json, run_script, temporary_directory, wait_for
 
 MATCHERS = 3
@@ -29,8 +32,9 @@ def step(text: str) -> None:
 
 def show(status: Status) -> None:
     for name, row in status.items():
+        place = f" at {row['address']}" if row["address"] else ""
         print(
-            f"   {name}: {row['state']}, primary {row['primary']}, standby {row['standby']}, "
+            f"   {name}{place}: {row['state']}, primary {row['primary']}, standby {row['standby']}, "
             f"witnesses {' and '.join(row['witnesses'])}, term {row['term']}",
             flush=True,
         )
@@ -87,15 +91,33 @@ def show_outcome(control: Control, workloads: list[Workload], results: Json, kil
     print("   every standby and witness equals its primary")
 
 
+def enter_private_segment() -> None:
+    """From now on, this process has its own network, with one device for the hosts and the traders."""
+    if os.geteuid() != 0:
+        raise Failure("--address needs root")
+    call_libc("unshare", CLONE_NEWNET)
+    for words in (
+        "link set lo up",
+        f"link add {Segment.DEVICE} up type veth peer name switch",
+        "link set switch up",
+        f"address add {Segment.CLIENT_ADDRESS}/16 dev {Segment.DEVICE}",
+    ):
+        run(["ip", *words.split()])
+
+
 def main(scope: ExitStack) -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--bin", type=Path, default=DEFAULT_BIN, help="where the built programs are")
-    binaries = parser.parse_args().bin
+    parser.add_argument("--address", action="store_true", help="give each server an address; needs root")
+    options = parser.parse_args()
+    binaries = options.bin
     ccr, matcher, client = (program(binaries, name) for name in ("ccr", "ccr-matcher", "ccr-load"))
     directory = temporary_directory(scope)
 
     step("Starting a local cluster")
-    cluster = LocalCluster(scope, ccr, directory)
+    if options.address:
+        enter_private_segment()
+    cluster = LocalCluster(scope, ccr, directory, ["--client-device", Segment.DEVICE] * options.address)
     control = cluster.control
 
     step(f"Creating {MATCHERS} FIX matching servers, which check each trader's password")
@@ -107,16 +129,19 @@ def main(scope: ExitStack) -> None:
         Workload(f"matcher{index}", port, "1GiB", [matcher, *flags, "--seed", index])
         for index, port in enumerate(cluster.workload_ports[:MATCHERS])
     ]
-    for workload in workloads:
-        control.create(workload, {"file": str(traders)})
+    addresses = [Segment.address(index) for index in range(MATCHERS)] * options.address
+    for index, workload in enumerate(workloads):
+        address = {"address": addresses[index]} if addresses else {}
+        control.create(workload, {"file": str(traders)} | address)
     show(control.status())
 
     step(f"Trading: {SESSIONS} sessions and {RATE} requests a second on each")
     schedule = ["--rate", RATE, "--warm-up", 0, "--seconds", UNTIL_STOPPED]
+    schedule += ["--own-addresses"] * options.address
     load = Load(
         scope,
         [client, "--sessions", SESSIONS, "--password", password, *schedule],
-        GATEWAYS,
+        [ip_of(each) for each in addresses] or GATEWAYS,
         [workload.port for workload in workloads],
         directory,
     )

@@ -1,6 +1,7 @@
 #include "channel/launch.h"
 
 #include <fcntl.h>
+#include <linux/capability.h>
 #include <linux/close_range.h>
 #include <linux/seccomp.h>
 #include <sched.h>
@@ -60,14 +61,23 @@ rlimit stack_limit() {
   return limit;
 }
 
+// A host that serves addresses has some, which an exec would pass on. Root keeps the one without which it may
+// not reach the program.
+[[gnu::no_sanitize("address", "thread")]] bool drop_capabilities() {
+  __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
+  __user_cap_data_struct sets[2] = {};
+  if (::syscall(SYS_capget, &header, sets) != 0) return false;
+  const uint32_t kept = sets[0].effective & 1 << CAP_DAC_OVERRIDE;
+  sets[0] = {.effective = kept, .permitted = kept};
+  sets[1] = {};
+  return ::syscall(SYS_capset, &header, sets) == 0;
+}
+
 // Runs in the host's memory, beside its other threads, so it makes nothing but system calls. Returns if one
 // fails. At first it shares the host's descriptors too, so the listener is the host's. Linux gives none to a
 // process that has a supervisor already, as in some containers.
 [[gnu::no_sanitize("address", "thread")]] void confine_and_exec(Plan& plan) {
-  // A host that serves addresses has capabilities, which an exec would pass on.
-  if (::syscall(SYS_prctl, PR_CAP_AMBIENT, PR_CAP_AMBIENT_CLEAR_ALL, 0L, 0L, 0L) != 0 ||
-      ::syscall(SYS_prctl, PR_SET_NO_NEW_PRIVS, 1L, 0L, 0L, 0L) != 0)
-    return;
+  if (!drop_capabilities() || ::syscall(SYS_prctl, PR_SET_NO_NEW_PRIVS, 1L, 0L, 0L, 0L) != 0) return;
   plan.listener = static_cast<int>(
       ::syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER,
                 SECCOMP_FILTER_FLAG_SPEC_ALLOW | SECCOMP_FILTER_FLAG_NEW_LISTENER, &plan.supervised));

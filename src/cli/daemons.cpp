@@ -95,9 +95,9 @@ class HostCommand : public DaemonCommand {
             CLI::IsMember({"primary", "standby", "witness", "notary"}, CLI::ignore_case).description(""))
         ->transform([](const std::string& name) { return CLI::detail::trim_copy(name); });  // runs first
     app->add_option("--rack", options_.rack, "Placement keeps a workload within a rack where it can");
-    app->add_option("--client-device", options_.client_device, "Where it serves workloads' addresses")
-        ->type_name("DEVICE")
-        ->group("");
+    app->add_option("--client-device", options_.client_device,
+                    "The Ethernet device on which it serves workloads' addresses")
+        ->type_name("DEVICE");
     add_size(*app, "--memory", options_.memory_bytes, "For all its primaries and standbys (all it may use)");
     add_size(*app, "--disk", options_.disk_bytes, "For all its witnesses (the file system's)");
     app->add_flag("--overcommit", options_.overcommit, "Count what copies use, not what they could");

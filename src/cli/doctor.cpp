@@ -185,6 +185,22 @@ std::vector<Finding> check_shared_disks(const Cluster& cluster) {
   return findings;
 }
 
+// Each host tests its own privileges and its kernel.
+std::vector<Finding> check_client_devices(const Cluster& cluster) {
+  std::vector<Finding> findings;
+  size_t working = 0;
+  for (const directory::HostInfo& host :
+       cluster.directory->hosts().value_or(std::vector<directory::HostInfo>())) {
+    working += host.client_problem.empty() && !host.client_subnets.empty();
+    if (!host.client_problem.empty())
+      findings.push_back(failure(host.name + ": " + host.client_problem,
+                                 "mend that, and for a capability or a kernel feature restart the host"));
+  }
+  if (findings.empty() && working > 0)
+    findings.push_back(good(fmt::format("{} hosts can serve them", working)));
+  return findings;
+}
+
 // Reads each as its hosts do.
 std::vector<Finding> check_records(const Cluster& cluster) {
   const Result<directory::Listing> listing = cluster.directory->list_each();
@@ -221,6 +237,10 @@ Finding check_gateways(const Cluster& cluster) {
     if (std::ranges::count(*gateways, gateway.name, &directory::GatewayInfo::name) > 1)
       return warning("several are named " + gateway.name, "stop all but one, or give them other names");
   }
+  const auto has_address = [](const protocol::Lookup& one) { return one.record.spec.has_address(); };
+  const auto workloads = cluster.directory->list();
+  if (workloads && !workloads->empty() && std::ranges::all_of(*workloads, has_address))
+    return good("none is needed, since every workload has an address");
   const std::string text = fmt::format("{} running", gateways->size());
   return gateways->size() < 2 ? warning(text, "run two, so that clients have one to reconnect to")
                               : good(text);
@@ -257,6 +277,7 @@ class DoctorCommand : public Command {
       show("hosts", check_hosts(*cluster));
       for (const Finding& finding : check_shared_disks(*cluster)) show("disks", finding);
       for (const Finding& finding : check_notaries(*cluster)) show("notaries", finding);
+      for (const Finding& finding : check_client_devices(*cluster)) show("addresses", finding);
       show("gateways", check_gateways(*cluster));
       for (const Finding& finding : check_clients(*cluster)) show("clients", finding);
     } else {

@@ -77,6 +77,7 @@ LocalNode ccr_node(const Layout& layout, const std::string& kind, size_t index, 
     add({"--listen", loopback(port), "--data", layout.folder / node.name});
     kind == "host" ? add({"--overcommit"}) : add({"--roles", "notary"});
   }
+  if (kind == "host" && !layout.client_device.empty()) add({"--client-device", layout.client_device});
   if (layout.metrics) add({"--metrics", loopback(metrics_port)});
   add({"--etcd", fmt::to_string(fmt::join(layout.etcd_endpoints(), ",")), "--secret-file",
        layout.secret_file});

@@ -31,6 +31,7 @@ struct Layout {
   uint16_t port = 0;
   size_t hosts = 0;
   bool metrics = false;
+  std::string client_device;  // or empty
 
   size_t notaries() const;       // hosts with no other role, to reach five
   Result<> check_ports() const;  // that all are free

@@ -55,15 +55,15 @@ void declare_publish_flag(CLI::App& app, std::vector<std::string>& publications)
 }
 
 void declare_port_flag(CLI::App& app, protocol::Spec& spec) {
-  required(add_repeated(app, "--port", "P[:INNER]",
-                        "Where clients reach it, on every gateway, and the program's own port; repeatable",
-                        std::bind_front(add_port, std::ref(spec))));
+  required(add_repeated(
+      app, "--port", "P[:INNER]",
+      "Where clients reach it, at its address or on every gateway, and the program's own port; repeatable",
+      std::bind_front(add_port, std::ref(spec))));
   add_parsed(app, "--address", "IP/BITS", "Its primary serves clients there, in place of gateways",
              [&spec](const std::string& text) {
                return protocol::tcp::Subnet::parse(text).map(
                    [&](const auto& address) { spec.address = address.text(); });
-             })
-      ->group("");
+             });
 }
 
 void declare_connect_flag(CLI::App& app, std::vector<std::string>& destinations) {

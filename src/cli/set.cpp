@@ -3,6 +3,7 @@
 
 #include "archive/records.h"
 #include "base/units.h"
+#include "cli/address_change.h"
 #include "cli/command.h"
 #include "cli/cpu_flags.h"
 #include "cli/flags.h"
@@ -125,13 +126,13 @@ class SetCommand : public ClusterCommand {
         add_command(parent, "set", "Change a workload's hosts, ports, limits or epochs, keeping its clients",
                     "  ccr set book --hang-limit 2s --epoch fixed:5ms\n"
                     "  ccr set book --primary a7 --witness a8 --dry-run\n"
-                    "  ccr set book --unset primary,witness");
+                    "  ccr set book --unset primary,witness\n"
+                    "  ccr set book --address 10.0.5.17/24  # this alone ends its connections");
     declare_workload_flags(*app, change_.values);
     declare_without_cpu(*app, change_.waived_features);
     for (CLI::Option* flag : app->get_options()) {
       if (flag == app->get_help_ptr()) continue;
-      const bool is_fixed = flag->get_single_name() == "address";
-      flag->group(is_fixed ? "" : "Options");  // none is required, and "" hides it
+      flag->group("Options");  // none is required
       flag->each([this, flag](const std::string&) { change_.settings.insert(flag->get_single_name()); });
     }
     for (const char* flag : {"--env", "--file"})
@@ -150,8 +151,6 @@ class SetCommand : public ClusterCommand {
   bool takes_shared_keys() const override { return false; }
 
   Result<> check_usage(const Common& /*common*/) const override {
-    if (change_.settings.contains("address"))
-      return fail("a workload keeps its address: for another, back it up and `ccr create --from` that");
     if (!start_inputs_.empty())
       return fail("a program gets --env and --file only as it starts: give them to `ccr upgrade`");
     if (change_.settings.empty() && unset_.empty()) return fail("say what to change; see ccr set --help");
@@ -169,6 +168,8 @@ class SetCommand : public ClusterCommand {
     change_.values.id = record.spec.id;
     CCR_TRY(check_change(cluster, change_));
     const std::string text = describe_differences(record.spec, change_.applied_to(record.spec));
+    if (change_.applied_to(record.spec).address != record.spec.address)
+      note("its connections end with this change");
     say("set {}: {}{}", record.spec.name, text.empty() ? "it has those settings already" : text,
         needs_moves(record, change_) ? "; copies must move" : "");
     return dry_run_ ? Result<>() : change_workload(cluster, change_);
@@ -193,6 +194,12 @@ Result<> check_change(const Cluster& cluster, const Change& change) {
   if (after.heap_bytes < before.heap_bytes && after.heap_bytes < status.report.heap_used_bytes)
     return refuse(before,
                   fmt::format("it has {} of its heap in use", format_size(status.report.heap_used_bytes)));
+  if (after.address != before.address) {
+    if (after.mappings() != before.mappings())
+      return refuse(before, "set its ports first, and then its address");
+    if (const Result<> possible = check_address_change(cluster, status.record, after.address); !possible)
+      return refuse(before, possible.error().message);
+  }
   if (after.mappings() != before.mappings()) {
     if (const Result<> possible = check_port_change(cluster, status.record, after); !possible)
       return refuse(before, possible.error().message);
@@ -219,6 +226,11 @@ Result<> change_workload(const Cluster& cluster, const Change& change) {
     CCR_TRY(change_ports(cluster, before, after, [&](const Spec& ports) {
       return record_change(cluster.uninterruptible(), before, {ports, {"port"}}).map([](const Record&) {});
     }));
+  }
+  if (rest.settings.erase("address") > 0) {
+    const Spec resized = CCR_TRY(find_same(cluster, running)).spec;
+    CCR_TRY(change_address(cluster, resized, change.values.address));
+    before.address = change.values.address;
   }
   // Or replies would wait for that fill.
   const Record current = CCR_TRY(find_same(cluster, before));

@@ -26,6 +26,7 @@ std::string show_ports(const Spec& spec) {
 // Those that can change with no new program.
 void for_each_setting(auto visit) {
   visit("memory", &Spec::heap_bytes, format_size);
+  visit("address", &Spec::address, std::identity());
   visit("connect", &Spec::destinations, show_list);
   visit("publish", &Spec::publications, show_list);
   visit("epoch", &Spec::fixed_epoch_ns, show_epoch);
@@ -42,7 +43,6 @@ void for_each_setting(auto visit) {
 std::set<std::string> differences(const Spec& running, const Spec& wanted) {
   std::set<std::string> names;
   if (running.mappings() != wanted.mappings()) names.emplace("port");
-  if (running.address != wanted.address) names.emplace("address");
   if (running.program_hash != wanted.program_hash) names.emplace("program");
   if (running.argv != wanted.argv) names.emplace("args");
   for_each_setting([&](const char* name, auto field, auto /*show*/) {

@@ -134,6 +134,11 @@ std::vector<std::string> remarks(const WorkloadStatus& status, double unix_now) 
   if (report.resync) lines.push_back(describe_resync(*report.resync));
   if (!report.upgrade.empty() && report.upgrade != report.reason) lines.push_back(report.upgrade);
   if (!report.throttled.empty()) lines.push_back("throttled: " + report.throttled);
+  if (report.clients && report.clients->refused + report.clients->rollbacks > 0) {
+    lines.push_back(fmt::format(
+        "its address has refused {} clients for want of room, and reset {} that had seen later output",
+        report.clients->refused, report.clients->rollbacks));
+  }
   lines.insert(lines.end(), status.unserved.begin(), status.unserved.end());
   if (heap_share(status) > kNearlyFull) {
     lines.push_back(fmt::format("the heap is nearly full, with {} of {} in use: see `ccr resize`",

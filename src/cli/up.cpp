@@ -81,6 +81,8 @@ class UpCommand : public Command {
     add_number(*app, "--hosts", layout_.hosts, 1, 5000, "How many hosts (5); a workload needs 3");
     add_number(*app, "--port", layout_.port, 1, UINT16_MAX, "The first of its loopback ports (7400)");
     app->add_flag("--with-metrics", layout_.metrics, "Give each host and gateway a Prometheus port too");
+    app->add_option("--client-device", layout_.client_device, "Where its hosts serve addresses; needs root")
+        ->type_name("DEVICE");
     return app;
   }
 

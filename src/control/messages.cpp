@@ -38,7 +38,9 @@ CCR_JSON_FIELDS(LongWait, stage, longest_us, cause)
 CCR_JSON_FIELDS(AckReport, role, host, time, bytes, last_bytes)
 CCR_JSON_FIELDS(WaitReport, reply, guest, replicas, network_p50_us, unread_us, oldest_us, long_waits,
                 long_wait_counts, acks)
-CCR_JSON_FIELDS(PrimaryReport, state, reason, in_sync, standby, witness, dirty_bytes, wire_bytes,
+CCR_JSON_FIELDS(ClientsReport, connections, held_bytes, unsent_bytes, accepted, refused, challenged, dropped,
+                rollbacks)
+CCR_JSON_FIELDS(PrimaryReport, clients, state, reason, in_sync, standby, witness, dirty_bytes, wire_bytes,
                 witness_bytes, encoding_us, faults, faults_per_second, dirty_bytes_per_second,
                 wire_bytes_per_second, epochs_per_second, hold_p99_us, guest_pause_p99_us, throttled, resync,
                 upgrade, gateways, loop_stalls, last_failover, waits, guest_busy_share, longest_callback_us,

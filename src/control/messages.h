@@ -102,6 +102,18 @@ struct WaitReport {
   std::vector<AckReport> acks;                       // of the replicas that replies wait for
 };
 
+// Of a workload with an address. Totals count from when this host took that.
+struct ClientsReport {
+  uint64_t connections = 0;
+  uint64_t held_bytes = 0;  // in the connections' records
+  uint64_t unsent_bytes = 0;
+  uint64_t accepted = 0;
+  uint64_t refused = 0;
+  uint64_t challenged = 0;
+  uint64_t dropped = 0;
+  uint64_t rollbacks = 0;
+};
+
 struct PrimaryReport {
   State state = State::kDown;
   std::string reason;
@@ -139,6 +151,7 @@ struct PrimaryReport {
   uint64_t failed_allocations = 0;  // since its process started
   uint64_t files_used_bytes = 0;    // these two are 0 unless its program has a `main`, and is of 0.6 or later
   uint64_t files_capacity_bytes = 0;
+  std::optional<ClientsReport> clients{};
 
   // All that a command or a move can wait for, since long epochs may come and go for ever, and disks be too
   // few.

@@ -80,8 +80,8 @@ std::string obstacle(const HostInfo& host, const Need& need) {
   if (need.spec.survives_rack && host.rack.empty()) return "it has no --rack";
   if (std::ranges::count(racks_to_avoid(need), host.rack) > 0)
     return "its rack has the primary or the other witness";
-  if (need.role != Role::kWitness && !host.is_on_subnet_of(need.spec))
-    return "it has no --client-device in the subnet of " + need.spec.address;
+  if (std::string why = host.why_not_serve(need.spec); need.role != Role::kWitness && !why.empty())
+    return why;
   if (host.draining && !need.any_disk_with) return "draining";
   const bool is_urgent = need.source || need.exposed || need.any_disk_with;
   if (!is_urgent && host.primaries + host.standbys + host.witnesses >= kMaxCopiesPerHost)

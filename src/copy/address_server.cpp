@@ -38,6 +38,7 @@ AddressServer::AddressServer(Services& services, net::Loop& loop, const protocol
       loop_(loop),
       note_(std::move(note)),
       name_(spec.name),
+      address_id_(spec.address_id),
       address_(protocol::tcp::Subnet::parse(spec.address)) {}
 
 void AddressServer::look(Time now) {
@@ -48,6 +49,17 @@ void AddressServer::look(Time now) {
   if (!device || is_reserving_) return;
   if (device->index != reserved_on_ && edge_) problem_ = device->name + " has been replaced";
   if (device->index != reserved_on_ && !edge_) reserve(*device);
+}
+
+// The checkpoint has those bytes, and so does the Service.
+void AddressServer::book_memory(protocol::Node& node) {
+  uint64_t bytes = edge_ ? edge_->service().held_bytes() : 0;
+  const auto add = [&](const protocol::Streams& streams) {
+    for (const auto& [id, stream] : streams.live()) bytes += stream.connections.held_bytes();
+  };
+  if (node.primary() != nullptr) add(node.primary()->streams());
+  if (node.replica() != nullptr && node.replica()->holding()) add(node.replica()->holding()->streams);
+  if (bytes != held_.bytes()) held_ = services_.memory.book(bytes);
 }
 
 void AddressServer::reserve(const edge::Device& device) {
@@ -70,7 +82,10 @@ void AddressServer::reserve(const edge::Device& device) {
 }
 
 size_t AddressServer::read(protocol::Node& node, Time now) {
-  if (now >= next_look_) look(now);
+  if (now >= next_look_) {
+    look(now);
+    book_memory(node);
+  }
   if (problem_.empty()) sound_at_ = now;
   protocol::Primary* primary = node.primary();
   if (primary == nullptr && edge_ && !awaits_restart(node)) stop();
@@ -89,9 +104,10 @@ size_t AddressServer::read(protocol::Node& node, Time now) {
   return stream_->input_end() - before;
 }
 
+// A halt may last for hours. Meanwhile the sockets answer with a shut window, so no client gives up.
 bool AddressServer::awaits_restart(const protocol::Node& node) const {
   const protocol::Record& record = node.record();
-  return record.primary.id == node.self().id && record.term <= term_ + 1 && record.halted.empty();
+  return record.primary.id == node.self().id && record.term <= term_ + 1;
 }
 
 // With no term in between, the log still has all the changes that the Service has given.
@@ -152,7 +168,22 @@ void AddressServer::reset_clients(Time now) {
   edge_->tick(now);
 }
 
+control::ClientsReport AddressServer::report() {
+  if (!edge_) return {};
+  const protocol::tcp::Counters counters = edge_->counters();
+  return {.connections = edge_->service().count_open(),
+          .held_bytes = edge_->service().held_bytes(),
+          .unsent_bytes = stream_->unsent_bytes(),
+          .accepted = counters.accepted,
+          .refused = counters.refused,
+          .challenged = counters.challenged,
+          .dropped = counters.evicted + stream_->count_disconnected(),
+          .rollbacks = counters.rollbacks};
+}
+
 void AddressServer::stop() {
+  // That sealed record is the commit of their end, and nobody will answer them at this address again.
+  if (record_->spec.address_id != address_id_) reset_clients(Clock::now());
   reservation_.emplace(std::move(*edge_).stop());
   edge_.reset();
   stream_.reset();

@@ -3,6 +3,7 @@
 // calls write, in that order.
 #pragma once
 
+#include "control/messages.h"
 #include "copy/address_intake.h"
 #include "copy/services.h"
 #include "edge/edge.h"
@@ -21,14 +22,16 @@ class AddressServer final : private protocol::AddressEnvironment {
   Time write(protocol::Node& node, Time now);
   // Before the node hears that its guest has stopped. The sockets stay if that is to restart here (R10).
   void end_term(bool may_restart);
-  void reset_clients(Time now);  // the workload is deleted
+  void reset_clients(Time now);  // the workload is deleted, or has left this address
 
+  control::ClientsReport report();
   const std::string& problem() const { return problem_; }  // if not empty, why it cannot serve, or could not
   const protocol::AddressStream* stream() const { return is_attached_ ? stream_.get() : nullptr; }
   protocol::GatewayId stream_id() const { return stream_id_; }
 
  private:
   void look(Time now);
+  void book_memory(protocol::Node& node);
   void reserve(const edge::Device& device);
   void lead(protocol::Node& node, protocol::Primary& primary);
   void start(Time now);
@@ -44,6 +47,7 @@ class AddressServer final : private protocol::AddressEnvironment {
   net::Loop& loop_;
   const Note note_;
   const std::string name_;
+  const uint64_t address_id_;
   const Result<protocol::tcp::Subnet> address_;
   std::optional<edge::Reservation> reservation_;  // while there is no edge
   int reserved_on_ = 0;                           // that device's index
@@ -51,6 +55,7 @@ class AddressServer final : private protocol::AddressEnvironment {
   std::string failure_ = "its filter is being loaded";  // of the last reservation or start
   std::string problem_ = failure_;
   Time next_look_{};
+  MemoryBudget::Booking held_;    // parked input and slow peers' output
   Time sound_at_ = Clock::now();  // when it last had no problem
 
   std::optional<AddressIntake> intake_;  // from the first reservation on

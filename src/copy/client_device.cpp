@@ -1,5 +1,7 @@
 #include "copy/client_device.h"
 
+#include <spdlog/spdlog.h>
+
 namespace ccr::copy {
 namespace {
 
@@ -13,17 +15,16 @@ ClientDevice::~ClientDevice() {
 
 Result<> ClientDevice::open(const std::string& name) {
   const edge::Device device = CCR_TRY(edge::Device::find(name));
-  CCR_TRY(edge::check_support());
-  CCR_TRY(edge::set_up(device));
-  CCR_TRY(edge::remove_leftovers(device));
   name_ = name;
-  const std::lock_guard lock(mutex_);
-  seen_ = device;
+  support_ = edge::check_support();
+  look(Clock::now());
+  if (seen()) CCR_TRY(edge::remove_leftovers(device));
+  if (!problem().empty()) spdlog::error("it can serve no address: {}", problem());
   return {};
 }
 
 void ClientDevice::look(Time now) {
-  Result<edge::Device> device = edge::Device::find(name_);
+  Result<edge::Device> device = support_.and_then([this] { return edge::Device::find(name_); });
   if (device && now >= next_set_up_) {
     device = edge::set_up(*device).map([&] { return *device; });
     if (device) next_set_up_ = now + kSetUpInterval;
@@ -37,6 +38,12 @@ void ClientDevice::look(Time now) {
 Result<edge::Device> ClientDevice::seen() const {
   const std::lock_guard lock(mutex_);
   return seen_;
+}
+
+std::string ClientDevice::problem() const {
+  if (name_.empty()) return "";
+  const Result<> usable = seen().and_then(&edge::Device::is_usable);
+  return usable ? "" : usable.error().message;
 }
 
 std::vector<std::string> ClientDevice::subnets() const {

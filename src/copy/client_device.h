@@ -15,9 +15,11 @@ class ClientDevice {
   ~ClientDevice();
 
   // Before the first copy. These two block for a moment.
-  Result<> open(const std::string& name);  // names what the host lacks
+  // It fails only for a wrong name. A host that lacks something else still keeps its other copies.
+  Result<> open(const std::string& name);
   void look(Time now);
 
+  std::string problem() const;               // why it can serve no address at all, if it was asked to
   std::vector<std::string> subnets() const;  // the host's own addresses there
   Result<edge::Device> find_for(const protocol::tcp::Subnet& address) const;  // or why it cannot serve that
   Result<> check_unused(const protocol::tcp::Subnet& address) const;          // asks the subnet, and blocks
@@ -26,6 +28,7 @@ class ClientDevice {
   Result<edge::Device> seen() const;
 
   std::string name_;
+  Result<> support_;
   Time next_set_up_{};
   edge::Leftovers leftovers_;
   mutable std::mutex mutex_;

@@ -54,6 +54,7 @@ control::PrimaryReport PrimaryDriver::report(protocol::Primary& primary, Time no
       .waits = tenure_.waits.report(now),
       .guest_busy_share = tenure_.load.busy_share(),
       .longest_callback_us = whole_us(tenure_.load.longest_callback(now))};
+  if (address_) report.clients = address_->report();
   if (address_ && !address_->problem().empty() && report.state > control::State::kHolding) {
     report.state = control::State::kHolding;
     report.reason = "its primary cannot serve its address: " + address_->problem();

@@ -130,7 +130,7 @@ Result<Lookup> write_over(Etcd& etcd, const Record& record, int64_t revision, ui
     return write_if(is_rank_below(spec, format, generation_of(record), version_limit));
   };
   Lookup stored = CCR_TRY(write_over_format(format_of(record)));
-  // `ccr set --survive` changes the format.
+  // `ccr set` with --survive or --address changes the format.
   if (stored.revision == revision && stored.record.has_notaries() &&
       format_of(stored.record) != format_of(record))
     return write_over_format(format_of(stored.record));
@@ -310,6 +310,19 @@ Result<> Directory::free_ports_but(const Spec& spec, const std::vector<uint16_t>
     const auto is_kept = [&](uint16_t port) { return claim.key == keys::kPorts + std::to_string(port); };
     if (claim.value == owner_value(spec) && std::ranges::none_of(kept, is_kept))
       CCR_TRY(etcd_->commit({{txn::revision_is(claim.key, claim.revision)}, {txn::erase(claim.key)}}));
+  }
+  return {};
+}
+
+Result<> Directory::free_other_claims(const Spec& spec) {
+  const std::vector<std::string> kept = keys::claims(spec);
+  const TxnResult all =
+      CCR_TRY(etcd_->read({txn::get_prefix(keys::kAddresses), txn::get_prefix(keys::kPorts)}));
+  for (const Range& range : all.ranges) {
+    for (const KeyValue& claim : range.entries) {
+      if (claim.value == owner_value(spec) && std::ranges::count(kept, claim.key) == 0)
+        CCR_TRY(etcd_->commit({{txn::revision_is(claim.key, claim.revision)}, {txn::erase(claim.key)}}));
+    }
   }
   return {};
 }

@@ -97,9 +97,10 @@ class Directory {
   Result<bool> is_deleted(protocol::WorkloadId id);
   Result<bool> is_deleted_with_secret(protocol::WorkloadId id);  // any writer to etcd can leave a tombstone
   // For `ccr set --port`: the first comes before its swap, and the second frees all others that it has.
-  Result<> claim_ports(const protocol::Spec& spec);
+  Result<> claim_ports(const protocol::Spec& spec);  // or its address
   Result<> free_ports_but(const protocol::Spec& spec, const std::vector<uint16_t>& kept);
-  Result<> check_unclaimed(const protocol::Spec& spec);  // EEXIST if another has its address or a port
+  Result<> check_unclaimed(const protocol::Spec& spec);    // EEXIST if another has its address or a port
+  Result<> free_other_claims(const protocol::Spec& spec);  // after `ccr set --address`, with the new spec
 
   // Calls back on this thread until `stop`: once with every record as soon as etcd answers, even if there
   // are none, and then with what changed. Outlasts any failure of etcd. A workload is removed only if it is

@@ -35,9 +35,10 @@ inline std::string namesakes(const std::string& gateway) { return kGateways + ga
 inline std::string namesake(const std::string& gateway, protocol::GatewayId id) {
   return fmt::format("{}{:016x}", namesakes(gateway), id);
 }
+inline const std::string kAddresses = "/ccr/addresses/";
 // One for each of Spec::claims, in that order.
 inline std::vector<std::string> claims(const protocol::Spec& spec) {
-  if (spec.has_address()) return {"/ccr/addresses/" + spec.ip()};
+  if (spec.has_address()) return {kAddresses + spec.ip()};
   std::vector<std::string> all;
   for (const uint16_t port : spec.ports()) all.push_back(kPorts + std::to_string(port));
   return all;

@@ -65,6 +65,7 @@ struct HostInfo {
   std::vector<std::string> behind_loops{};
   DiskVariety known_variety = DiskVariety::kOne;  // what it has learnt, for hosts that were not there
   std::vector<std::string> client_subnets{};      // its own addresses on its --client-device
+  std::string client_problem{};                   // why it can serve no address there
 
   std::set<std::string> devices(DiskVariety variety) const;  // those that count in such a cluster
   bool shares_disk_with(const HostInfo& other) const;
@@ -72,7 +73,8 @@ struct HostInfo {
     return std::ranges::any_of(
         spares, [&](const Spare& one) { return one.workload == workload && one.memory_bytes > 0; });
   }
-  bool is_on_subnet_of(const protocol::Spec& spec) const;  // or that has no address
+  std::string why_not_serve(
+      const protocol::Spec& spec) const;  // its address; empty if it can, or there is none
   bool has_role(protocol::Role role) const;
   uint64_t copies(protocol::Role role) const;
   bool operator==(const HostInfo&) const = default;

@@ -106,9 +106,14 @@ Result<Device> Device::find(const std::string& name) {
 
 bool Device::is_local(const tcp::Ip& ip) const { return std::ranges::count(local_ips, ip) != 0; }
 
-Result<> Device::can_serve(const tcp::Subnet& address) const {
+Result<> Device::is_usable() const {
   if (!has_carrier) return fail("{} is down, or has no carrier", name);
   if (mtu < kLeastMtu) return fail("the MTU of {} is under {}", name, kLeastMtu);
+  return {};
+}
+
+Result<> Device::can_serve(const tcp::Subnet& address) const {
+  CCR_TRY(is_usable());
   if (is_local(address.ip)) return fail("{} is the host's own address", address.ip.text());
   if (std::ranges::none_of(addresses, [&](const tcp::Subnet& own) {
         return own.prefix == address.prefix && address.contains(own.ip);
@@ -137,6 +142,17 @@ Result<> check_support() {
         Error{fmt::format("serving an address needs {}", fmt::join(missing, " and ")), EPERM});
   CCR_TRY(Filter::load({}));
   return {};
+}
+
+Result<> check_ports(const std::vector<uint16_t>& ports) {
+  const uint16_t lowest = std::ranges::min(ports);
+  const sockaddr_in loopback{AF_INET, htons(lowest), {htonl(INADDR_LOOPBACK)}};
+  const Fd socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  if (lowest >= IPPORT_RESERVED ||
+      ::bind(socket.get(), reinterpret_cast<const sockaddr*>(&loopback), sizeof loopback) == 0 ||
+      errno != EACCES)
+    return {};
+  return fail("serving port {} needs CAP_NET_BIND_SERVICE", lowest);
 }
 
 Result<> set_up(const Device& device) {

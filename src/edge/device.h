@@ -17,8 +17,9 @@ namespace tcp = protocol::tcp;
 struct Device {
   static Result<Device> find(const std::string& name);  // as it is now; needs no privilege
 
-  // Fails, and says why, unless it is up, has a carrier, and has an address of its own in that subnet.
-  Result<> can_serve(const tcp::Subnet& address) const;
+  // These two say why not.
+  Result<> is_usable() const;                            // it is up, and has a carrier
+  Result<> can_serve(const tcp::Subnet& address) const;  // also, it has an address of its own in that subnet
 
   bool is_local(const tcp::Ip& ip) const;
 
@@ -33,6 +34,8 @@ struct Device {
 
 // Names a capability or kernel feature that is missing. It changes nothing that lasts.
 Result<> check_support();
+
+Result<> check_ports(const std::vector<uint16_t>& ports);  // a low one needs a capability
 
 // Adds the routing rule and the hook for filters if they are missing, as after a restart of a network
 // manager. That is cheap.

@@ -71,6 +71,7 @@ Edge::Edge(net::Loop& loop, Reservation reservation, const tcp::Table& table, tc
     : loop_(loop), wire_(std::move(reservation.wire_)), watch_socket_(std::move(watch_socket)) {
   if (!watch_socket_) watch_socket_ = std::bind_front(&net::Loop::watch, &loop);
   service_.emplace(static_cast<tcp::Kernel&>(*this), listener, table, wire_->mss(), Clock::now());
+  wire_->filter->set_cookie_key(service_->cookie_key());
 }
 
 Edge::~Edge() { end(); }
@@ -95,6 +96,12 @@ Result<> Edge::start(Time now) {
   packets_ = loop_.watch(wire_->filter->captures_fd(), EPOLLIN, [this](uint32_t) { take_packets(); });
   service_->start(now);
   return {};
+}
+
+tcp::Counters Edge::counters() const {
+  tcp::Counters counters = service_->counters();
+  counters.challenged += wire_->filter->count_challenged();
+  return counters;
 }
 
 void Edge::set_lease(Time until) {
@@ -166,10 +173,9 @@ void Edge::answer(const tcp::Neighbour& neighbour) {
   send_frame(wire_->claims, wire_->device, answer_frame(wire_->own(), neighbour));
 }
 
-bool Edge::recall(const tcp::Tuple& tuple, uint32_t expected) {
+void Edge::recall(const tcp::Tuple& tuple, uint32_t expected) {
   for (const Mac& keeper : keepers_)
     send_frame(wire_->claims, wire_->device, recall_frame(wire_->own(), keeper, tuple, expected));
-  return !keepers_.empty();
 }
 
 uint64_t Edge::random() { return random_id(); }

@@ -37,10 +37,11 @@ class Edge final : tcp::Kernel {
        WatchSocket watch_socket = {});
   ~Edge() override;  // no peer hears of it
 
-  // Use this one's start, set_lease and tick in place of the Service's.
+  // Use this one's start, counters, set_lease and tick in place of the Service's.
   tcp::Service& service() { return *service_; }
   // Fails with EADDRINUSE while another Edge on this machine serves the address, and may be tried again.
   Result<> start(Time now);
+  tcp::Counters counters() const;
   void set_lease(Time until);
   Time tick(Time now);  // also after each Loop::run_once
 
@@ -54,7 +55,8 @@ class Edge final : tcp::Kernel {
   bool can_reach(const tcp::Ip& ip) override;
   void announce() override;
   void answer(const tcp::Neighbour& neighbour) override;
-  bool recall(const tcp::Tuple& tuple, uint32_t expected) override;
+  bool can_recall() override { return !keepers_.empty(); }
+  void recall(const tcp::Tuple& tuple, uint32_t expected) override;
   uint64_t random() override;
   void take_packets();
 

@@ -2,6 +2,7 @@
 #include "edge/filter_layout.h"
 #include "edge/headers.bpf.h"
 #include "edge/last_segment.bpf.h"
+#include "protocol/tcp/cookie.h"
 #include "protocol/tcp/gate.h"
 
 struct {
@@ -42,10 +43,24 @@ static __always_inline void capture(struct __sk_buff* skb) {
 }
 
 // A flood must leave room for ARP and for connections' news, and for those who answer its challenges.
-static __always_inline int capture_stranger(struct __sk_buff* skb, int is_preferred) {
+static __always_inline int has_room(int is_preferred) {
   const __u64 room = is_preferred ? kRingBytes / 4 * 3 : kRingBytes / 2;
-  if (bpf_ringbuf_query(&captures, BPF_RB_AVAIL_DATA) < room) capture(skb);
+  return bpf_ringbuf_query(&captures, BPF_RB_AVAIL_DATA) < room;
+}
+
+static __always_inline int capture_stranger(struct __sk_buff* skb, int is_preferred) {
+  if (has_room(is_preferred)) capture(skb);
   return SWALLOW;
+}
+
+static __always_inline int send_back(struct __sk_buff* skb, const struct Settings* own) {
+  __u8 sender[ETH_ALEN] = {};
+  if (bpf_skb_load_bytes(skb, ETH_ALEN, sender, ETH_ALEN) != 0 || (sender[0] & kGroupBit) != 0 ||
+      bpf_skb_store_bytes(skb, 0, sender, ETH_ALEN, 0) != 0 ||
+      bpf_skb_store_bytes(skb, ETH_ALEN, own->mac, ETH_ALEN, 0) != 0)
+    return SWALLOW;
+  skb->mark = kOwnMark;
+  return bpf_redirect(skb->ifindex, 0);
 }
 
 static __always_inline int is_arp_about(struct __sk_buff* skb, const __u32* address) {
@@ -86,14 +101,38 @@ static __always_inline void take_sack(struct __sk_buff* skb, __u32 at, const str
   gate->sack_words = count;
 }
 
+// It sends the frame back. Swapping addresses and ports changes no checksum.
+static __always_inline int challenge(struct __sk_buff* skb, const struct Packet* packet,
+                                     const struct Tcp* tcp, __u32 cookie, const struct Settings* own) {
+  const __u32 at = packet->payload_at;
+  const struct Header header = challenge_of(cookie, bpf_ntohl(tcp->seq));
+  const __u16 ports[2] = {tcp->to_port, tcp->from_port};
+  int failed = rewrite(skb, at, tcp, &header) || bpf_skb_store_bytes(skb, at, ports, sizeof ports, 0) != 0 ||
+               turn_ip_around(skb, packet);
+#pragma unroll
+  for (__u32 offset = kTcpBytes; offset < kLongestTcpBytes; offset += 4) {
+    __u32 word = 0;
+    if (failed || offset >= header_bytes(tcp)) break;
+    failed =
+        bpf_skb_load_bytes(skb, at + offset, &word, 4) != 0 || replace(skb, at, offset, word, kNoOperations);
+  }
+  return failed ? SWALLOW : send_back(skb, own);
+}
+
+// The owner decides on each stranger. But a SYN for which the ring has no room gets the same challenge from
+// here, so no flood can outrun it.
 static __always_inline int take_stray(struct __sk_buff* skb, const struct Packet* packet,
                                       const struct Tcp* tcp, struct Settings* own) {
-  const __u8 flags = bpf_ntohl(tcp->control) >> 16;
-  const __u32 hash = (packet->from[3] ^ tcp->from_port) * 0x9e3779b1;
-  __u32* slot = &own->last_resets[(hash >> 16) % kResetSlots];
-  if ((flags & kRst) != 0) *slot = hash;
-  const int is_preferred = *slot == hash;
-  return capture_stranger(skb, is_preferred);
+  const struct Header header = header_of(packet, tcp);
+  const struct CookieKey key = {{own->cookie_key[0], own->cookie_key[1]}};
+  const __u32 cookie = cookie_of(&key, packet->from, bpf_ntohs(tcp->from_port), bpf_ntohs(tcp->to_port));
+  __u32* slot = &own->proven[cookie % kProvenSlots];
+  if ((header.flags & kRst) != 0 && answers_challenge(cookie, header.seq)) *slot = cookie;
+  const int is_proven = *slot == cookie;
+  const int is_syn = (header.flags & (kSyn | kAck | kRst | kFin)) == kSyn && header.length == 0;
+  if (is_proven || !is_syn || has_room(0)) return capture_stranger(skb, is_proven);
+  __sync_fetch_and_add(&own->challenged, 1);
+  return challenge(skb, packet, tcp, cookie, own);
 }
 
 static __always_inline struct Settings* get_settings(void) {
@@ -148,7 +187,6 @@ static __always_inline int take_icmp(struct __sk_buff* skb, const struct Packet*
 // Only an owner that has lost its lease can have a successor. It turns the frame into the answer.
 static __always_inline int take_recall(struct __sk_buff* skb, const struct Settings* own) {
   struct Recall recall = {};
-  __u8 asker[ETH_ALEN] = {};
   if (bpf_skb_load_bytes(skb, ETH_HLEN, &recall, sizeof recall) != 0 || recall.magic != kRecallMagic ||
       !is_same(recall.address, own->address))
     return GO_ON;
@@ -161,12 +199,7 @@ static __always_inline int take_recall(struct __sk_buff* skb, const struct Setti
     struct GateEntry* entry = bpf_map_lookup_elem(&gate_entries, &recall.connection);
     if (!entry || !give_back(skb, &recall, &entry->last)) return SWALLOW;
   }
-  if (bpf_skb_load_bytes(skb, ETH_ALEN, asker, ETH_ALEN) != 0 ||
-      bpf_skb_store_bytes(skb, 0, asker, ETH_ALEN, 0) != 0 ||
-      bpf_skb_store_bytes(skb, ETH_ALEN, own->mac, ETH_ALEN, 0) != 0)
-    return SWALLOW;
-  skb->mark = kOwnMark;
-  return bpf_redirect(skb->ifindex, 0);
+  return send_back(skb, own);
 }
 
 SEC("tc") int ccr_arriving(struct __sk_buff* skb) {

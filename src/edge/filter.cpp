@@ -179,6 +179,16 @@ void Filter::set_lease(Time until) {
       std::max(until, Time()).time_since_epoch() / 1ns;
 }
 
+void Filter::set_cookie_key(const tcp::CookieKey& key) {
+  Settings& settings = *reinterpret_cast<Settings*>(settings_.data());
+  std::ranges::copy(key.words, settings.cookie_key);
+  CCR_SHARED(settings.challenged) = 0;
+}
+
+uint64_t Filter::count_challenged() const {
+  return CCR_SHARED(reinterpret_cast<const Settings*>(settings_.data())->challenged);
+}
+
 Result<tcp::Gate*> Filter::add_gate(const tcp::Tuple& tuple, bool is_local, const tcp::Gate& initial) {
   if (free_gates_.empty()) return tl::unexpected(Error{"the address has too many connections", ENOBUFS});
   const uint32_t number = free_gates_.front();

@@ -10,6 +10,7 @@
 #include "base/fd.h"
 #include "base/mapping.h"
 #include "edge/device.h"
+#include "protocol/tcp/cookie.h"
 
 struct bpf_object;
 struct ring_buffer;
@@ -31,6 +32,8 @@ class Filter {
   void retire(const std::function<void()>& close_sockets);
 
   void set_lease(Time until);
+  void set_cookie_key(const tcp::CookieKey& key);
+  uint64_t count_challenged() const;  // SYNs, since it got that key
   // `is_local` says that the peer is this machine, as in GateEntry.
   Result<tcp::Gate*> add_gate(const tcp::Tuple& tuple, bool is_local, const tcp::Gate& initial);
   void remove_gate(const tcp::Tuple& tuple, bool is_local, tcp::Gate* gate);

@@ -16,13 +16,16 @@ enum {
   kLocalMark,                // from another program of this machine
 };
 
-enum { kGates = 65536, kRingBytes = 1 << 20, kCapturedBytes = 152, kResetSlots = 4096 };
+enum { kGates = 65536, kRingBytes = 1 << 20, kCapturedBytes = 152, kProvenSlots = 4096 };
 
 struct Settings {
-  __u32 address[4];                // IPv4 is mapped into IPv6
-  __u64 lease_until_ns;            // CLOCK_MONOTONIC
-  __u8 mac[8];                     // the device's, in the first six
-  __u32 last_resets[kResetSlots];  // the filter's own: hashes of strangers that may have answered a challenge
+  __u32 address[4];      // IPv4 is mapped into IPv6
+  __u64 lease_until_ns;  // CLOCK_MONOTONIC
+  __u8 mac[8];           // the device's, in the first six
+  __u64 cookie_key[2];
+  // The filter writes these.
+  __u64 challenged;
+  __u32 proven[kProvenSlots];  // the cookies of strangers that have answered a challenge
 };
 
 struct GateKey {  // in the wire's byte order

@@ -15,6 +15,7 @@
 #define GO_ON TC_ACT_UNSPEC    // to the next filter
 #define SWALLOW TC_ACT_STOLEN  // unlike TC_ACT_SHOT, a socket takes it for sent
 
+enum { kGroupBit = 1, kHops = 64, kLongestTcpBytes = 60 };
 enum { kTcpBytes = 20, kIcmpV6 = 58, kSolicitation = 135, kAdvertisement = 136, kNoOperations = 0x01010101 };
 
 struct Packet {
@@ -95,4 +96,21 @@ static __always_inline int translate(struct __sk_buff* skb, __u32 at, int is_sou
               bpf_l4_csum_replace(skb, at + 16, old[3 - i], word, 4 | BPF_F_PSEUDO_HDR) != 0;
   }
   return failed;
+}
+
+// Swaps the addresses, and renews the count of hops. Returns whether it failed.
+static __always_inline int turn_ip_around(struct __sk_buff* skb, const struct Packet* packet) {
+  if (skb->protocol != bpf_htons(ETH_P_IP)) {
+    const __u8 hops = kHops;
+    return bpf_skb_store_bytes(skb, ETH_HLEN + 7, &hops, 1, 0) != 0 ||
+           bpf_skb_store_bytes(skb, ETH_HLEN + 8, packet->to, 16, 0) != 0 ||
+           bpf_skb_store_bytes(skb, ETH_HLEN + 24, packet->from, 16, 0) != 0;
+  }
+  const __u32 addresses[2] = {packet->to[3], packet->from[3]};
+  const __u16 word = bpf_htons(kHops << 8 | IPPROTO_TCP);
+  __u16 old = 0;
+  return packet->payload_at != ETH_HLEN + 20 || bpf_skb_load_bytes(skb, ETH_HLEN + 8, &old, 2) != 0 ||
+         bpf_skb_store_bytes(skb, ETH_HLEN + 8, &word, 2, 0) != 0 ||
+         bpf_l3_csum_replace(skb, ETH_HLEN + 10, old, word, 2) != 0 ||
+         bpf_skb_store_bytes(skb, ETH_HLEN + 12, addresses, 8, 0) != 0;
 }

@@ -207,6 +207,9 @@ class Gateway {
       if (deleted) changes.removed.push_back(id);
       return deleted;
     });
+    for (const protocol::Record& record : changes.changed) {
+      if (record.spec.has_address()) changes.removed.push_back(record.spec.id);  // it may have just got that
+    }
     std::erase_if(changes.changed,
                   [&](const protocol::Record& record) { return !info_.is_meant_for(record.spec); });
     loop_.mailbox().post([this, changes] { ports_.apply(changes); });

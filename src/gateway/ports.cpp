@@ -33,7 +33,7 @@ void Ports::clear() {
 void Ports::apply(const directory::WorkloadChanges& changes) {
   for (const protocol::WorkloadId id : changes.removed) {
     if (const auto removed = ports_.extract(id))
-      spdlog::info("{}: deleted", removed.mapped().record.spec.name);
+      spdlog::info("{}: deleted, or served at an address", removed.mapped().record.spec.name);
   }
   for (const protocol::Record& record : changes.changed) {
     if (const Port& port = note(record); port.workload) port.workload->update(record);

@@ -155,6 +155,7 @@ Result<> check_host(const Services& services, const control::Admission& admissio
     return fail("its CPU lacks {}, which the guest may use", channel::name_cpu_features(lacking));
   if (!admission.spec.has_address() || admission.member.role == Role::kWitness) return {};
   const protocol::tcp::Subnet address = CCR_TRY(protocol::tcp::Subnet::parse(admission.spec.address));
+  CCR_TRY(edge::check_ports(admission.spec.ports()));
   const bool is_new = admission.member.role == Role::kPrimary && !admission.source;
   return is_new ? services.client_device.check_unused(address)
                 : services.client_device.find_for(address).map([](const edge::Device&) {});

@@ -68,6 +68,21 @@ void add_lags(metrics::Page& page, const protocol::Record& record, std::vector<c
   }
 }
 
+void add_clients(metrics::Page& page, const std::string& workload, const control::ClientsReport& clients) {
+  const auto add = [&](std::string_view name, std::string_view help, double value) {
+    page.add(fmt::format("address_{}", name), help, value, {{"workload", workload}});
+  };
+  add("connections", "Clients connected, and the guest's dials", clients.connections);
+  add("held_bytes", "Input that the guest has left, and slow peers' output, which every copy keeps",
+      clients.held_bytes);
+  add("unsent_bytes", "Output that waits for clients to read", clients.unsent_bytes);
+  add("accepted_total", "Clients accepted", clients.accepted);
+  add("refused_total", "Clients refused for want of room", clients.refused);
+  add("challenged_total", "SYNs challenged in a flood", clients.challenged);
+  add("dropped_total", "Clients reset for not reading or not answering", clients.dropped);
+  add("rollbacks_total", "Clients reset since they had seen output that this copy lacks", clients.rollbacks);
+}
+
 void add_primary(metrics::Page& page, const control::CopyReport& copy) {
   const auto add = [&](std::string_view name, std::string_view help, double value) {
     page.add(fmt::format("primary_{}", name), help, value, {{"workload", copy.record.spec.name}});
@@ -116,6 +131,7 @@ void add_primary(metrics::Page& page, const control::CopyReport& copy) {
   add("throttled", "1 if the guest is being slowed", !report.throttled.empty());
   add("resync_remaining_bytes", "Still to copy to a new replica",
       resync.total_bytes - std::min(resync.done_bytes, resync.total_bytes));
+  if (report.clients) add_clients(page, copy.record.spec.name, *report.clients);
   add("gateways", "Gateways connected", report.gateways);
   add("loop_stalls_total", "Slow turns of its loop", report.loop_stalls);
   add("guest_crashes_total", "Crashes in the workload's life", copy.record.crash.count);

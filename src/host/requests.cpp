@@ -155,6 +155,7 @@ directory::HostInfo Requests::describe_host(const std::vector<Census::Row>& rows
   host.short_of_cpu = services_.is_short_of_cpu;
   host.cannot_log = services_.cannot_log_from.load() <= Clock::now();
   host.client_subnets = services_.client_device.subnets();
+  host.client_problem = services_.client_device.problem();
   const protocol::Notary as_notary = services_.notary->self();
   host.disk = as_notary.disk;
   host.boot = as_notary.boot;

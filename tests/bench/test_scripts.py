@@ -140,8 +140,9 @@ def test_the_cost_of_a_stall_is_measured(root, start):
     assert (row["wrong"], row["dropped"]) == (0, 0)
 
 
-def test_the_demo_loses_no_order(start):
-    output = finish(start("-m", "harness.demo"))
+@pytest.mark.parametrize("flags", [[], pytest.param(["--address"], marks=needs_root)])
+def test_the_demo_loses_no_order(start, flags):
+    output = finish(start("-m", "harness.demo", *flags))
     assert all(words in output for words in ("compression:", "pause:", "no order was lost"))
 
 

@@ -45,12 +45,13 @@ TEST_P(Measurement, DISABLED_LongestWaitInEachFault) {
     for (const auto& [kind, peers] : kinds) {
       Duration longest{};
       for (Peer* peer : peers) longest = std::max(longest, peer->take_longest_wait());
-      waits[(fault == Fault::kKill ? "kill, " : "silent, ") + kind].push_back(longest / 1ms);
+      waits[fmt::format("{}, {}", std::array{"kill", "power cut", "freeze", "cut off"}[i % 4], kind)]
+          .push_back(longest / 1ms);
     }
   }
   for (auto& [name, list] : waits) {
     std::ranges::sort(list);
-    fmt::print("{:16} median {:5} ms, worst {:5}\n", name, list[list.size() / 2], list.back());
+    fmt::print("{:20} median {:5} ms, worst {:5}\n", name, list[list.size() / 2], list.back());
   }
   finish_all();
 }

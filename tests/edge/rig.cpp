@@ -10,6 +10,7 @@
 
 #include <csignal>
 #include <filesystem>
+#include <thread>
 
 #include "edge/raw_sockets.h"
 #include "net/socket.h"
@@ -63,7 +64,8 @@ void Workload::kill(pid_t primary) {
   std::erase(primaries_, primary);
 }
 
-pid_t Workload::start_primary(Network::Machine machine) {
+pid_t Workload::start_primary(Network::Machine machine, Duration notice) {
+  const Time noticed = Clock::now() + notice;
   ++term_;
   arrived_ = {};
   answers_.clear();
@@ -80,6 +82,7 @@ pid_t Workload::start_primary(Network::Machine machine) {
   Result<Reservation> reservation = Reservation::make(Device::find(Network::kDevice).value(), address_);
   if (!reservation) fmt::print(stderr, "{}\n", reservation.error().message);
   CCR_CHECK(reservation.has_value());
+  std::this_thread::sleep_until(noticed);
   run_primary(std::move(*reservation), link);
 }
 
@@ -240,14 +243,16 @@ void Rig::fail_over(Fault fault) {
   if (fault == Fault::kPowerCut) network_->set_plugged(old_machine, false);
   if (fault == Fault::kKill || fault == Fault::kPowerCut) workload_->kill(old);
   if (fault == Fault::kFreeze) ::kill(old, SIGSTOP);
-  workload_->is_stalled = true;
-  run_for(fault == Fault::kKill ? kNoticeOfKill : kNoticeOfSilence);
   workload_->is_stalled = false;
   machine_ = machine_ == Network::kFirstHost ? Network::kSecondHost : Network::kFirstHost;
-  primary_ = workload_->start_primary(machine_);
+  primary_ = workload_->start_primary(machine_, fault == Fault::kKill ? kNoticeOfKill : kNoticeOfSilence);
   EXPECT_TRUE(run_until([this] { return workload_->is_served(); }));
   if (fault == Fault::kFreeze) ::kill(old, SIGCONT);
-  if (fault == Fault::kPowerCut) network_->set_plugged(old_machine, true);
+  if (fault == Fault::kPowerCut) {
+    EXPECT_TRUE(
+        network_->inside(old_machine, [] { return remove_leftovers(*Device::find(Network::kDevice)); }));
+    network_->set_plugged(old_machine, true);
+  }
   EXPECT_TRUE(run_until_all_progress());
   if (fault == Fault::kFreeze || fault == Fault::kCutOff) workload_->kill(old);
 }

@@ -34,8 +34,9 @@ class Workload {
   Workload(const Network& network, net::Loop& loop, int last_part);
   ~Workload();
 
-  // Deposes the primary, if there is one, and returns the new one's process.
-  pid_t start_primary(Network::Machine machine);
+  // Deposes the primary, if there is one, and returns the new one's process. That loads its filter while it
+  // takes notice, as a standby would have done before.
+  pid_t start_primary(Network::Machine machine, Duration notice = {});
   void kill(pid_t primary);
   void step(Time now);
 

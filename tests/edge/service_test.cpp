@@ -3,6 +3,7 @@
 #include <netinet/in.h>
 #include <sys/wait.h>
 
+#include <fstream>
 #include <future>
 #include <random>
 
@@ -175,6 +176,35 @@ TEST_P(Served, AFloodThatOutrunsThePrimaryLeavesRoomForNeighbours) {
     Mac recipient{};
     return ::recv(ear.get(), recipient.data(), recipient.size(), 0) > 0 && recipient == asker;
   }));
+}
+
+// The primary reads nothing, so only the filter can draw the client's reset, which brings its next SYN at
+// once.
+TEST_P(Served, AFloodThatOutrunsThePrimaryLosesNoSyn) {
+  hosts_mac = device(machine_).mac;
+  const Device own = device(Network::kClients);
+  const Fd wire = open_frame_socket(own, 0, 0).value();
+  const auto count_resets = [] {
+    std::ifstream counters("/proc/thread-self/net/snmp");
+    std::string word;
+    for (int seen = 0; seen < 2 && counters >> word;) seen += word == "Tcp:";
+    for (int column = 0; column < 14; ++column) counters >> word;  // OutRsts
+    return std::stoi(word);
+  };
+  connect(tcp::kEchoPort);  // so the client knows the host's MAC
+  ASSERT_TRUE(run_until_all_progress());
+  for (const bool are_packets_real : {false, true}) {
+    if (are_packets_real) network_->make_real_packets();
+    ::kill(primary_, SIGSTOP);
+    ASSERT_EQ(::waitpid(primary_, nullptr, WUNTRACED), primary_);
+    for (size_t i = 0; i < kRingBytes / sizeof(Capture); ++i)
+      send_frame(wire, own, frame_to_address(network_->address(200).ip, 1 + i, {.flags = tcp::kSyn}));
+    const int before = count_resets();
+    const Peer& newcomer = connect(tcp::kEchoPort);
+    ASSERT_TRUE(run_until([&] { return count_resets() > before; }));
+    ::kill(primary_, SIGCONT);
+    ASSERT_TRUE(run_until([&] { return newcomer.received() > 0; }));
+  }
 }
 
 TEST_P(Served, TwoAddressesShareADeviceAndAPortAndDialEachOther) {

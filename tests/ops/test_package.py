@@ -62,7 +62,8 @@ def test_its_compilers_build_a_guest(unpacked, tmp_path, compiler):
 @pytest.mark.parametrize("daemon", ["host", "gateway", "archive"])
 def test_units_are_valid_and_unprivileged(unpacked, tmp_path, daemon):
     text = (unpacked / f"usr/lib/systemd/system/ccr-{daemon}.service").read_text()
-    assert {"User=ccr", "NoNewPrivileges=yes", "CapabilityBoundingSet="} <= set(text.splitlines())
+    granted = "CAP_BPF CAP_NET_ADMIN CAP_NET_RAW CAP_NET_BIND_SERVICE" * (daemon == "host")
+    assert {"User=ccr", "NoNewPrivileges=yes", f"CapabilityBoundingSet={granted}"} <= set(text.splitlines())
     assert "\nPrivateTmp" not in text  # a folder under /var/tmp would be wiped at each stop
     unit = tmp_path / f"ccr-{daemon}.service"
     unit.write_text(text.replace("=/usr/bin/", f"={unpacked}/usr/bin/"))

@@ -1,9 +1,12 @@
 """Workloads that have an address, in a cluster with no gateway. The test is their client."""
 
 import random
+import re
 import socket
 import struct
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -13,6 +16,7 @@ from harness.control import ROLES, Workload
 from harness.network import Segment, ip_of
 from harness.processes import program, run
 from harness.scope import Failure, wait_for
+from harness.usage import children
 
 PORT = 9000
 ADDRESS = Segment.address(0)
@@ -109,9 +113,96 @@ def test_a_connection_outlasts_an_upgrade_a_resize_and_a_dead_link(cluster):
     standby = cluster.network.nodes[row["standby"]]
     cluster.segment.set_carrier(standby, False)
     wait_for("the standby's word", lambda: "cannot serve the address" in cluster.status()["app"]["reason"])
+    wait_for("another standby", lambda: protected(cluster)["standby"] != row["standby"], PATIENCE_SECONDS)
+    with pytest.raises(Failure, match="checks failed"):
+        ccr(cluster, "doctor", "--data", cluster.data)
     cluster.segment.set_carrier(standby, True)
     cluster.segment.set_carrier(cluster.network.nodes[protected(cluster)["primary"]], False)
     assert ask(connection, "add") == "new 4"
+
+
+def test_a_workload_keeps_its_state_from_one_address_to_the_next(cluster, tmp_path):
+    """Each move ends its connections, which the guest hears, and frees what it had."""
+    cluster.add_gateway("gateway")
+    second = Segment.address(1, ipv6=True)
+    create(cluster, "ccr-upgradable-guest-1", "old", name="other", address=Segment.address(3))
+    assert ask(connect(cluster, Segment.address(3)), "add") == "old 1"
+    ccr(cluster, "set", "other", "--address", Segment.address(2))
+    assert ask(connect(cluster, Segment.address(2)), "add") == "old 2"
+    guest = program(cluster.binaries, "ccr-sessions-guest")
+    cluster.control.create(Workload("app", PORT, "64MiB", [guest]), dict(zip(ROLES, cluster.hosts)))
+    connection = connect(cluster, cluster.address("gateway"))
+    assert ask(connection, "logon 0") == "1"
+    refusals = {Segment.address(2): "belongs to the workload other", f"{Segment.CLIENT_ADDRESS}/16": "in use"}
+    for address, reason in refusals.items():
+        with pytest.raises(Failure, match=reason):
+            ccr(cluster, "set", "app", "--address", address)
+    assert ask(connection, "count") == "1"
+    fleet = tmp_path / "fleet.toml"
+    keys = dict(zip(ROLES, cluster.hosts), program=guest, port=PORT, memory="64MiB", address=ADDRESS)
+    fleet.write_text("[workloads.app]\n" + "".join(f'{key} = "{value}"\n' for key, value in keys.items()))
+    moves = {second: ["set", "app", "--address", second], ADDRESS: ["apply", fleet]}
+    for address, words in moves.items():
+        ccr(cluster, *words)
+        with suppress(ConnectionResetError):
+            assert connection.recv(1) == b""
+        connection = connect(cluster, address)
+        wait_for("the guest to hear", lambda: ask(connection, "count") == "0", PATIENCE_SECONDS)
+        assert ask(connection, "logon 0") == "1"
+    assert cluster.status()["app"]["clients"]["connections"] == 1
+    create(cluster, "ccr-sessions-guest", name="third", address=second)
+    cluster.control.create(Workload("fourth", PORT, "64MiB", [guest]))
+    cluster.kill(protected(cluster)["primary"])
+    assert ask(connection, "count") == "1"
+
+
+def test_a_host_needs_only_the_units_capabilities_and_names_one_that_it_lacks(cluster):
+    def restart_with(*capabilities):
+        for name, words in commands.items():
+            granted = ",".join(["-all", *(f"+{each}" for each in capabilities)])
+            limit = [f"--{kind}={granted}" for kind in ("bounding-set", "inh-caps", "ambient-caps")]
+            at = next(index for index, word in enumerate(words) if word.endswith("/ccr"))
+            host = cluster.processes[name]
+            starts = host.output().count("is listening on")
+            host.command = [*words[:at], "setpriv", *limit, *words[at:]]
+            host.restart()
+            wait_for(name, lambda: host.output().count("is listening on") > starts)
+
+    def is_refused(reason):
+        with pytest.raises(Failure) as refusal:
+            cluster.control.create(low_port, dict(zip(ROLES, cluster.hosts), address=ADDRESS))
+        return reason in str(refusal.value)
+
+    commands = {name: cluster.processes[name].command for name in cluster.hosts}
+    low_port = Workload("low", 443, "64MiB", [program(cluster.binaries, "ccr-sessions-guest")])
+    restart_with("net_admin", "net_raw")
+    wait_for("a refusal", lambda: is_refused("needs CAP_BPF"), PATIENCE_SECONDS)
+    doctor = subprocess.run(cluster.control.command("doctor"), capture_output=True, text=True)
+    assert "host0: serving an address needs CAP_BPF" in doctor.stdout
+    restart_with("net_admin", "net_raw", "bpf")
+    wait_for("a refusal", lambda: is_refused("needs CAP_NET_BIND_SERVICE"), PATIENCE_SECONDS)
+    create(cluster, "ccr-sessions-guest")
+    assert ask(connect(cluster), "count") == "0"
+    (guest,) = children(cluster.processes[PRIMARY].pid)
+    sets = re.findall(r"Cap(?:Inh|Prm|Eff|Amb):\s(\w+)", Path(f"/proc/{guest}/status").read_text())
+    assert [int(each, 16) for each in sets] == [0] * 4
+
+
+def test_a_halted_workload_keeps_its_clients_at_a_shut_window(cluster):
+    """A TCP gives up on a peer that is silent, but not on one that says so."""
+
+    def peers_window():
+        return struct.unpack_from("I", waiting.getsockopt(socket.SOL_TCP, socket.TCP_INFO, 232), 228)[0]
+
+    create(cluster, "ccr-chain-guest")
+    waiting = connect(cluster)
+    assert ask(waiting, "1 0 step 0")
+    connect(cluster).sendall(b"2 0 crash-in-timer 0\n")
+    wait_for("a halt", lambda: "timer" in cluster.status()["app"]["reason"], PATIENCE_SECONDS)
+    waiting.sendall(b"3 0 step 0\n")
+    wait_for("a shut window", lambda: peers_window() == 0)
+    ccr(cluster, "recover", "app", "--cancel-timer")
+    assert waiting.makefile().readline().split()[0] == "3"
 
 
 def test_a_dialled_connection_survives(cluster):

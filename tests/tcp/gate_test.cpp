@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/tcp/cookie.h"
+
 namespace ccr::protocol::tcp {
 namespace {
 
@@ -35,6 +37,20 @@ TEST_F(GateTest, ShutsTheWindowOfAPeerThatIsHeldForASecond) {
   EXPECT_EQ(leave({7, 150, 0, 9000, kAck}, 2 + kStallNs), kPassWithoutSack);
   EXPECT_EQ(header.ack, 100);
   EXPECT_EQ(header.window, 0);
+}
+
+// From `openssl mac -macopt hexkey:000102…0f -macopt size:8 SIPHASH`, of the bytes 0 to 19.
+TEST(Cookie, IsSipHash) {
+  const CookieKey key{{0x0706050403020100, 0x0f0e0d0c0b0a0908}};
+  const uint32_t words[] = {0x03020100, 0x07060504, 0x0b0a0908, 0x0f0e0d0c};
+  EXPECT_EQ(sip_hash(&key, words, 0x13121110), 0xbed65cf21aa2ee98);
+}
+
+TEST(KeptSegment, GoesOnlyToWhoKnowsTheNextNumberAndWhileItCannotHaveWrapped) {
+  EXPECT_TRUE(may_give_back(5, 0, -5));
+  EXPECT_FALSE(may_give_back(5, 0, 5));
+  EXPECT_FALSE(may_give_back(5 + kWindowBytes + 2, 0, 5));
+  EXPECT_FALSE(may_give_back(5, kLongestKeptNs + 1, 0));
 }
 
 TEST_F(GateTest, TakesUrgentDataAsOrdinary) {

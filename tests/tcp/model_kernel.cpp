@@ -50,6 +50,8 @@ class ModelKernel::ModelSocket final : public Socket {
   ModelTcp tcp;
   bool has_event = false;
   bool is_full = false;
+  std::optional<Packet> last;
+  Time last_arrived{};
 
  private:
   void leave(Packet packet) {
@@ -76,7 +78,26 @@ void ModelKernel::send(const Segment& segment, Recipient /*recipient*/) {
   wire_.send({segment, Bytes(segment.header.length)});
 }
 
+void ModelKernel::recall(const Tuple& tuple, uint32_t expected) { wire_.recall(tuple, expected); }
+
+void ModelKernel::keep(const Packet& packet) {
+  const auto found = sockets_.find(packet.segment.tuple);
+  if (found == sockets_.end() || !is_worth_keeping(&found->second->gate(), &packet.segment.header)) return;
+  found->second->last = packet;
+  found->second->last_arrived = now_;
+}
+
+std::optional<Packet> ModelKernel::give_back(const Tuple& tuple, uint32_t expected) const {
+  const auto found = sockets_.find(tuple);
+  if (found == sockets_.end() || !found->second->last) return std::nullopt;
+  const ModelSocket& socket = *found->second;
+  const bool is_given =
+      may_give_back(end_of(&socket.last->segment.header), (now_ - socket.last_arrived) / 1ns, expected);
+  return is_given ? socket.last : std::nullopt;
+}
+
 void ModelKernel::receive(Packet packet) {
+  keep(packet);
   const Segment original = packet.segment;
   const auto found = sockets_.find(original.tuple);
   const Verdict verdict = found == sockets_.end()

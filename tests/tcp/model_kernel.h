@@ -14,10 +14,14 @@ class ModelKernel final : public Kernel {
   struct Wire {
     std::function<void(Packet)> send;
     std::function<void()> claim;
+    std::function<void(const Tuple&, uint32_t expected)> recall{};
+    std::function<bool()> has_keeper{};
   };
   ModelKernel(Wire wire, uint64_t seed, const Time& now) : wire_(std::move(wire)), random_(seed), now_(now) {}
 
-  void receive(Packet packet);  // only once the Service has started
+  void receive(Packet packet);      // only once the Service has started
+  void keep(const Packet& packet);  // all that it does with one once its process has died
+  std::optional<Packet> give_back(const Tuple& tuple, uint32_t expected) const;
   void tick();
   Time due() const;
   void close_sockets();         // as it does for a process that has died
@@ -34,6 +38,8 @@ class ModelKernel final : public Kernel {
   bool can_reach(const Ip& ip) override { return ip.is_v4(); }
   void announce() override { wire_.claim(); }
   void answer(const Neighbour& /*neighbour*/) override { wire_.claim(); }
+  bool can_recall() override { return wire_.has_keeper && wire_.has_keeper(); }
+  void recall(const Tuple& tuple, uint32_t expected) override;
   uint64_t random() override;
 
   Wire wire_;

@@ -35,6 +35,14 @@ struct Scenario : testing::Test {
   World world{1};
 };
 
+TEST_F(Scenario, ARequestThatAKilledPrimaryMissedNeedsNoTimer) {
+  ModelPeer& peer = connect_and_stay(kEchoPort, 100);
+  world.run_for(2s);
+  world.fail_over(World::Fault::kKill, 10ms);
+  peer.habits.total = 200;
+  EXPECT_TRUE(world.run_until([&] { return peer.received == 200; }, 100ms));
+}
+
 TEST_F(Scenario, APeerThatHasMoreThanTheCheckpointIsResetAndReported) {
   ModelPeer& peer = connect_and_stay(kEchoPort, 100);
   ModelPeer& idle = connect_and_stay(kEchoPort, 100);
@@ -164,6 +172,19 @@ TEST_F(Scenario, APeerThatHasTimedOutInATakeoverGetsANarrowWindowOnce) {
   EXPECT_EQ(world.said.back().header.window, 1);
   world.run_for(40ms);
   EXPECT_GT(world.said.back().header.window, 1000);
+}
+
+TEST_F(Scenario, SoDoesOneWithALargeFlightBeforeItsLastSegmentIsRecalled) {
+  ModelPeer& peer = connect_and_stay(kEchoPort, 100);
+  world.run_for(1s);
+  world.fail_over(World::Fault::kKill, 10ms);
+  peer.habits.total = 20'000;
+  world.records = true;
+  world.run_for(150ms);
+  std::vector<int> windows;
+  for (const Segment& segment : world.said) windows.push_back(segment.header.window);
+  EXPECT_FALSE(std::ranges::search(windows, std::array{0, 1}).empty());
+  EXPECT_GT(windows.back(), 1000);
 }
 
 TEST_F(Scenario, ARequestCostsAFewBytesAndNoSecondCopy) {

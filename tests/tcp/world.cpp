@@ -39,7 +39,10 @@ void World::start_primary() {
     if (now_ >= primary.host->lease()) note(fail("the address was claimed without a lease"));
     transmit([this, term] { neighbour_ = term; });
   };
-  primary.host = std::make_unique<ModelHost>(checkpoint, ModelKernel::Wire{send, claim}, random_(), now_);
+  const auto has_keeper = [this] { return primaries_.size() > 1; };
+  primary.host = std::make_unique<ModelHost>(
+      checkpoint, ModelKernel::Wire{send, claim, std::bind_front(&World::recall, this, term), has_keeper},
+      random_(), now_);
   if (term > 1) commits_from_ = std::max(commits_from_, now_ + kLease);
 }
 
@@ -49,7 +52,20 @@ void World::fail_over(Fault fault, Duration notice) {
   if (fault == Fault::kKill) primary.host->kernel().close_sockets();
   if (fault == Fault::kFreeze) primary.runs_from = now_ + notice + 1ms * random(1000);
   primary.ends = fault == Fault::kKill || fault == Fault::kPowerCut ? now_ : now_ + notice + 3s;
+  primary.keeps_until = fault == Fault::kKill ? now_ + notice + 3s : primary.ends;
   successor_due_ = now_ + notice;
+}
+
+void World::recall(uint64_t asker, const Tuple& tuple, uint32_t expected) {
+  for (const Primary& keeper : primaries_) {
+    const std::optional<Packet> last = keeper.host->kernel().give_back(tuple, expected);
+    if (!last || keeper.term == asker || now_ >= keeper.keeps_until) continue;
+    transmit([this, asker, last] {
+      for (Primary& primary : primaries_) {
+        if (primary.term == asker && now_ < primary.ends) primary.host->receive(*last);
+      }
+    });
+  }
 }
 
 void World::restore(const TestCheckpoint& backup) {
@@ -98,8 +114,8 @@ void World::send_to_address(const Packet& packet) {
   const bool goes_astray = std::cmp_less(random(100), conditions.astray_percent);
   transmit([this, packet, goes_astray, to = neighbour_] {
     for (Primary& primary : primaries_) {
-      if ((primary.term == to || (goes_astray && primary.term < to)) && now_ < primary.ends)
-        primary.host->receive(packet);
+      if (primary.term != to && !(goes_astray && primary.term < to)) continue;
+      now_ < primary.ends ? primary.host->receive(packet) : primary.host->kernel().keep(packet);
     }
   });
 }
@@ -179,8 +195,9 @@ void World::step() {
     successor_due_ = Time::max();
     start_primary();
   }
-  std::erase_if(primaries_,
-                [this](const Primary& primary) { return now_ >= primary.ends && primary.term != term_; });
+  std::erase_if(primaries_, [this](const Primary& primary) {
+    return now_ >= primary.keeps_until && primary.term != term_;
+  });
   const bool is_asked = now_ >= next_question_;
   if (is_asked) next_question_ = now_ + kNeighbourRefresh;
   for (Primary& primary : primaries_) {

@@ -83,6 +83,7 @@ class World {
     std::deque<Epoch> epochs{};
     Time runs_from{};
     Time ends = Time::max();
+    Time keeps_until = Time::max();  // its filter
   };
 
   void start_primary();
@@ -90,6 +91,7 @@ class World {
   void step(Primary& primary);
   void step(ModelPeer& peer);
   void commit(Primary& primary);
+  void recall(uint64_t asker, const Tuple& tuple, uint32_t expected);
   void transmit(std::function<void()> arrive);
   void send_to_address(const Packet& packet);
   void receive_at_peer(const Packet& packet);

@@ -174,7 +174,8 @@ void to_json(Json& json, const Spec& spec) {
   fields::to_json(json, spec);
   if (!spec.publications.empty())
     json["destinations"] = Json::object({{"connect", spec.destinations}, {"publish", spec.publications}});
-  if (spec.has_address()) json["port"] = Json::object({{"address", spec.address}, {"number", spec.port}});
+  if (spec.has_address())
+    json["port"] = Json::object({{"address", spec.address}, {"number", spec.port}, {"id", spec.address_id}});
   if (spec.survives_rack) json["rack"] = Json::object({{"survives", spec.rack}});
 }
 
@@ -185,6 +186,7 @@ void from_json(const Json& json, Spec& spec) {
   spec.publications.clear();
   if (is_object("destinations")) json.at("destinations").at("publish").get_to(spec.publications);
   spec.address.clear();
+  spec.address_id = 0;
   spec.survives_rack = is_object("rack");
   if (!is_object("port") && !is_object("destinations") && !spec.survives_rack)
     return fields::from_json(json, spec);
@@ -193,7 +195,9 @@ void from_json(const Json& json, Spec& spec) {
   if (is_object("port")) plain["port"] = json.at("port").at("number");
   if (spec.survives_rack) plain["rack"] = json.at("rack").at("survives");
   fields::from_json(plain, spec);
-  if (is_object("port")) json.at("port").at("address").get_to(spec.address);
+  if (!is_object("port")) return;
+  json.at("port").at("address").get_to(spec.address);
+  spec.address_id = json.at("port").value("id", uint64_t{0});
 }
 
 CCR_JSON_FIELDS(Poison, gateway, connection, skip_on_close)

@@ -86,6 +86,7 @@ struct Spec {
   std::vector<std::string> publications{};  // IP:PORT, of --publish
   std::string address{};  // such as 10.0.5.17/24, which moves with its primary; empty if gateways serve it
   bool survives_rack = false;  // no reply leaves before a witness outside the primary's rack has it (W7)
+  uint64_t address_id = 0;     // drawn by each change to an address
 
   std::vector<uint16_t> ports() const;
   std::vector<PortMapping> mappings() const;        // a lone `--port P` as P:P

@@ -3,6 +3,8 @@
 namespace ccr::protocol {
 namespace {
 
+constexpr Duration kReplaceUnpluggedAfter = 2s;
+
 constexpr Duration kShortFor = 1s;  // a link, after its credit has held an entry back
 constexpr Duration kLongestBurst = 500ms;
 constexpr Duration kLongestTimePerByte = 16us;  // half a megabit a second
@@ -30,6 +32,7 @@ void Follower::on_message(const Message& message, const Log& log, Time now) {
 void Follower::on_ack(const Ack& ack, const Log& log, Time now) {
   heard_ = now;
   gone_ = false;
+  if (readiness_ != Readiness::kNoAddress) could_serve_at_ = now;
   readiness_ = ack.readiness;
   paths_.on_readiness(readiness_);
   wanted_ = ack.wanted;
@@ -248,6 +251,11 @@ bool Follower::gets_no_entry(const Log& log, Time now) const {
 // If this copy has stalled too, the two may share a machine, and no other replica would do better.
 bool Follower::hardly_runs(Time now) const {
   return readiness_ == Readiness::kStalling && now - own_stall_ >= kStuckAfter;
+}
+
+// A cable may be out for a moment, and a new standby costs a resync.
+bool Follower::has_lost_address() const {
+  return readiness_ == Readiness::kNoAddress && heard_ - could_serve_at_ >= kReplaceUnpluggedAfter;
 }
 
 // With no successor, one that runs much of the time is better than none.

@@ -83,6 +83,7 @@ class Follower {
   bool is_missed_by_gateway(Time now) const { return now < missed_until_; }
   bool hardly_runs(Time now) const;
   bool may_stall_again(Time now) const { return slowness_.may_recur(now); }
+  bool has_lost_address() const;  // a standby's host has long been unable to serve it
   bool stays_slow() const { return slowness_.lasts(); }
   bool is_too_slow(Time now) const;  // to stay in sync
   bool wanted() const { return wanted_; }
@@ -153,6 +154,7 @@ class Follower {
   bool has_lost_copy_ = false;
   bool may_reopen_ = false;  // it is a witness, and only its own disk broke it
   Time lease_from_{};
+  Time could_serve_at_{};  // the address
   Time heard_;
   Time pulsed_{};
   Time progressed_;

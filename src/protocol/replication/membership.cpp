@@ -23,7 +23,7 @@ Membership::Membership(const Context& context, Followers& followers, const Relea
 
 bool Membership::gives_way(const Follower& follower) const {
   return search_.replaces(follower.member().id) || follower.readiness() == Readiness::kDiskFull ||
-         (follower.stays_slow() && !context_.record().dispute.open);
+         ((follower.stays_slow() || follower.has_lost_address()) && !context_.record().dispute.open);
 }
 
 // Failed replicas stay in sync, and hold output, until the rest have a witness and a copy on another host.

@@ -198,7 +198,8 @@ void Primary::on_evidence(const Released& seen, const std::string& source) {
 
 void Primary::on_hello(GatewayId id, const Hello& hello, Time now) {
   on_evidence({hello.generation, hello.progress_term, hello.progress}, "a gateway");
-  if (!stopping_) gateways_.on_hello(id, hello, now);
+  // A gateway may not know yet that the workload has got an address.
+  if (!stopping_ && !context_.record().spec.has_address()) gateways_.on_hello(id, hello, now);
 }
 
 void Primary::on_link_lost(PeerId peer, Lane lane, Loss loss) {

@@ -19,7 +19,8 @@ bool has_left(const tcp::Connection& socket) { return socket.has_input_ended() |
 }  // namespace
 
 GatewayId address_stream_of(const Record& record) {
-  return checksum(as_bytes("address"), generation_of(record)) >> 1 | 1;  // neither 0 nor an orphan's
+  return checksum(as_bytes("address"), generation_of(record) ^ record.spec.address_id) >> 1 |
+         1;  // neither 0 nor an orphan's
 }
 
 AddressStream::AddressStream(AddressEnvironment& environment, const Record& record, const Stream& inherited)
@@ -232,6 +233,7 @@ void AddressStream::disconnect(Client& client, std::string_view reason) {
   environment_.warn(fmt::format("disconnected a client at {}, {}", tuple.peer.text(tuple.peer_port), reason));
   client.socket.abort(ECONNRESET);
   client.connection.disconnect();
+  ++disconnected_;
   remove(client);
 }
 

@@ -14,7 +14,7 @@
 
 namespace ccr::protocol {
 
-// A forced recovery begins another, so that no connection joins two histories.
+// A forced recovery begins another, so that no connection joins two histories. So does a new address.
 GatewayId address_stream_of(const Record& record);
 
 // No call may call back into the stream.
@@ -41,8 +41,10 @@ class AddressStream final : public InputStream, public tcp::Listener {
   bool may_start() const { return began_.has_value(); }  // the Service: all that was inherited is released
   Time serve(Time now);                                  // after the Service's tick. Returns when it is due
   bool has_work() const { return may_start() && !line_.empty() && has_room(); }
+  uint64_t unsent_bytes() const { return total_unsent_; }
+  uint64_t count_disconnected() const { return disconnected_; }
   void on_resolved(ConnectionId dial, const Result<Peer>& peer);
-  void reset_all();  // only once the workload is deleted, since no commit is awaited. Then tick the Service
+  void reset_all();  // only once no successor will come, since no commit is awaited. Then tick the Service
 
   // For its primary.
   const StreamBuffer& unconsumed_input();
@@ -144,6 +146,7 @@ class AddressStream final : public InputStream, public tcp::Listener {
   Index released_ = 0;
   uint64_t output_end_;
   uint64_t total_unsent_ = 0;
+  uint64_t disconnected_ = 0;
 
   Time now_{};  // as of the last release or serve
   std::optional<Time> began_;

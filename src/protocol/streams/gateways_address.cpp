@@ -1,5 +1,5 @@
 // A workload with an address has one stream, which its primary's own thread serves. That is never silent, and
-// is retired only when a forced recovery begins another.
+// is retired only when a forced recovery or a new address begins another.
 #include "protocol/streams/gateways.h"
 
 namespace ccr::protocol {
@@ -9,7 +9,7 @@ void Gateways::add_address(Time now) {
   for (auto& [id, gateway] : gateways_) {
     if (id == address_id_ || gateway.closing) continue;
     former_connections_.push_back(streams_.live().at(id).connections);
-    retire(id, gateway, "the workload was recovered by force");
+    retire(id, gateway, "the workload has a new address, or was recovered by force");
   }
   const auto [place, is_new] = gateways_.try_emplace(address_id_);
   Gateway& gateway = place->second;

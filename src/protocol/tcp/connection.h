@@ -158,6 +158,7 @@ class Connection {
   void open_socket();
   void set_limits();
   void narrow_window_after_timeout(uint32_t newly_acknowledged);
+  void narrow_window_before_recall(uint32_t missing);
   Time follow_window();
   Time recall_input();
   void begin_calling(bool is_urgent);
@@ -195,6 +196,7 @@ class Connection {
   bool wants_parking_ = false;
   bool awaits_resent_input_ = false;  // the first since a takeover
   int recalls_ = 0;
+  bool has_recalled_ = false;
   Time next_recall_ = Time::max();
   Time narrow_until_ = Time::max();  // while the window is kept narrow
 

@@ -21,6 +21,7 @@ constexpr int kRecalls = 4;
 constexpr Duration kFirstRecallGap = 5ms;
 
 constexpr uint32_t kNarrowWindow = 1 << kOwnScale;
+constexpr uint32_t kSegmentsOfLargeFlight = 4;
 constexpr Duration kLongestNarrow = 50ms;
 
 constexpr uint16_t kDefaultMss = 536;
@@ -111,6 +112,18 @@ void Connection::narrow_window_after_timeout(uint32_t newly_acknowledged) {
   watch_at(narrow_until_);
 }
 
+// A recalled segment's SACK misleads BBR in the same way. Linux takes a narrower window without a new number
+// only by way of a shut one.
+void Connection::narrow_window_before_recall(uint32_t missing) {
+  if (missing <= kSegmentsOfLargeFlight * handshake_.mss) return;
+  narrow_until_ = commons_.now + kLongestNarrow;
+  watch_at(narrow_until_);
+  CCR_SHARED(gate_->edge_limit) = gate_->ack_limit;
+  send_ack();
+  set_limits();
+  send_ack();
+}
+
 Time Connection::follow_window() {
   if (commons_.now < narrow_until_) return narrow_until_;
   narrow_until_ = Time::max();  // another TCP may not use so small a window
@@ -127,7 +140,10 @@ Time Connection::recall_input() {
   next_recall_ = Time::max();
   const uint32_t expected = ack_at(input_.end()) + has_input_ended();
   if (!socket_ || !awaits_resent_input_ || !is_after(gate_->peer_seq, expected)) return next_recall_;
-  commons_.kernel.recall(tuple(), expected);
+  if (commons_.kernel.can_recall()) {
+    if (!std::exchange(has_recalled_, true)) narrow_window_before_recall(gate_->peer_seq - expected);
+    commons_.kernel.recall(tuple(), expected);
+  }
   if (++recalls_ < kRecalls) next_recall_ = commons_.now + kFirstRecallGap * (1 << (recalls_ - 1));
   return next_recall_;
 }

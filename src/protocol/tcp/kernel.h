@@ -7,6 +7,7 @@
 namespace ccr::protocol::tcp {
 
 inline constexpr uint8_t kOwnScale = 7;
+static_assert(kWindowBytes == kWindow);
 
 // One that the owner sends itself, or that the filter has told it of. Any data is left out, or is zeros.
 struct Segment {
@@ -60,8 +61,9 @@ class Kernel {
   virtual void announce() = 0;  // that the address is here
   virtual void answer(const Neighbour& neighbour) = 0;
   // Asks earlier owners' machines for the last segment that they had of that connection, if it ends after
-  // `expected`. It then arrives like any other. Returns whether one of them is known to live.
-  virtual bool recall(const Tuple& /*tuple*/, uint32_t /*expected*/) { return false; }
+  // `expected`. It then arrives like any other.
+  virtual bool can_recall() { return false; }  // one of them has answered
+  virtual void recall(const Tuple& /*tuple*/, uint32_t /*expected*/) {}
   virtual uint64_t random() = 0;  // that a peer cannot guess
 };
 

@@ -62,6 +62,7 @@ std::vector<Connection*> Service::inherited() {
 void Service::reset_peers_of(const Table& former) {
   for (const auto& [id, record] : former.records()) {
     if (record.status.phase != Phase::kOpen || by_tuple_.contains(record.handshake.tuple)) continue;
+    if (!commons_.kernel.can_reach(record.handshake.tuple.peer)) continue;  // the address has changed
     ConnectionRecord reset{record.handshake, {Phase::kReset, Ending::kClosed, true, false, ECONNRESET}};
     reset.input.drop_before(record.input.end());
     reset.output.drop_before(record.output.end());

@@ -79,6 +79,9 @@ class Service {
   void on_rival() { claims_.on_rival(); }  // another machine has claimed the address
 
   const Counters& counters() const { return commons_.counters; }
+  const CookieKey& cookie_key() const { return strangers_.key(); }
+  size_t count_open() const { return commons_.live - commons_.half_open; }
+  uint64_t held_bytes() const { return commons_.parked_bytes + commons_.stored_bytes; }  // in the records
   size_t count_records() const { return connections_.size(); }
   // The peers that were reset, since the last call, because they had more than the checkpoint. Report them.
   std::vector<Tuple> take_rollbacks() { return std::exchange(rollbacks_, {}); }

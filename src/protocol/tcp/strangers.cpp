@@ -1,6 +1,6 @@
 #include "protocol/tcp/strangers.h"
 
-#include "base/hash.h"
+#include <bit>
 
 namespace ccr::protocol::tcp {
 namespace {
@@ -8,27 +8,19 @@ namespace {
 constexpr size_t kMaxUnprovenHalfOpen = 1024;
 constexpr size_t kMaxProven = 4096;
 constexpr size_t kMaxWaitingResets = 256;
-constexpr uint32_t kHalfway = 1U << 31;
 
 }  // namespace
 
-// A sender learns its own cookies, which must not tell it another's.
 uint32_t Strangers::cookie_of(const Tuple& tuple) const {
-  Bytes text;
-  Writer writer(text);
-  writer.fixed(secret_);
-  writer.fixed(tuple);
-  return std::stoul(sha256_hex(text).substr(0, 8), nullptr, 16) % kHalfway;
+  const auto peer = std::bit_cast<std::array<uint32_t, 4>>(tuple.peer.bytes);
+  return tcp::cookie_of(&key_, peer.data(), tuple.peer_port, tuple.own_port);
 }
 
 bool Strangers::admit(const Segment& syn, size_t most_connections) {
   if (commons_.half_open <= std::min(kMaxUnprovenHalfOpen, most_connections / 4)) return true;
   if (proven_.contains(syn.tuple)) return true;
   ++commons_.counters.challenged;
-  // The number lies behind the SYN's, so it acknowledges nothing even if this is a late copy of that.
-  uint32_t cookie = cookie_of(syn.tuple);
-  if (is_after(cookie, syn.header.seq)) cookie += kHalfway;
-  commons_.kernel.send({syn.tuple, {.seq = cookie, .ack = cookie, .flags = kAck}},
+  commons_.kernel.send({syn.tuple, challenge_of(cookie_of(syn.tuple), syn.header.seq)},
                        Kernel::Recipient::kStranger);
   return false;
 }
@@ -36,7 +28,8 @@ bool Strangers::admit(const Segment& syn, size_t most_connections) {
 void Strangers::refuse(const Segment& segment) {
   const Header& header = segment.header;
   if ((header.flags & kRst) != 0) {
-    if (header.seq % kHalfway != cookie_of(segment.tuple) || !proven_.insert(segment.tuple).second) return;
+    if (!answers_challenge(cookie_of(segment.tuple), header.seq) || !proven_.insert(segment.tuple).second)
+      return;
     proven_in_order_.push_back(segment.tuple);
     if (proven_in_order_.size() <= kMaxProven) return;
     proven_.erase(proven_in_order_.front());

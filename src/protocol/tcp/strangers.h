@@ -10,12 +10,16 @@
 #include <set>
 
 #include "protocol/tcp/connection.h"
+#include "protocol/tcp/cookie.h"
 
 namespace ccr::protocol::tcp {
 
 class Strangers {
  public:
-  explicit Strangers(Commons& commons) : commons_(commons), secret_(commons.kernel.random()) {}
+  explicit Strangers(Commons& commons)
+      : commons_(commons), key_{{commons.kernel.random(), commons.kernel.random()}} {}
+
+  const CookieKey& key() const { return key_; }
 
   bool admit(const Segment& syn, size_t most_connections);  // or else it is challenged
   void refuse(const Segment& segment);
@@ -26,7 +30,7 @@ class Strangers {
   uint32_t cookie_of(const Tuple& tuple) const;
 
   Commons& commons_;
-  const uint64_t secret_;
+  const CookieKey key_;
   std::vector<Segment> resets_;
   size_t waiting_ = 0;  // those too that have been taken
   std::set<Tuple> proven_;

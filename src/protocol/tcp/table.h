@@ -9,12 +9,11 @@
 #include "base/event.h"
 #include "base/wire.h"
 #include "protocol/tcp/byte_run.h"
-#include "protocol/tcp/gate.h"
 #include "protocol/tcp/ip.h"
 
 namespace ccr::protocol::tcp {
 
-inline constexpr uint32_t kWindow = kWindowBytes;  // of input, beyond what the guest has consumed
+inline constexpr uint32_t kWindow = 256 * kKiB;  // of input, beyond what the guest has consumed
 inline constexpr uint16_t kLeastMss = 256;
 inline constexpr uint8_t kMaxScale = 14;
 inline constexpr size_t kMaxDestination = 512;

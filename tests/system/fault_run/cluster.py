@@ -96,6 +96,10 @@ class Cluster:
             scope.callback(disk.resume)  # a process that waits for a frozen disk cannot be killed
         self.control.wait_for_nodes(hosts + len(self.notaries), len(self.gateways))
 
+    def add_gateway(self, name):
+        self.gateways.append(name)
+        self._start("gateway", name, "--bind", self.network.add(name).address)
+
     def address(self, name):
         return self.network.nodes[name].address
 

@@ -1,0 +1,84 @@
+# Handing a successor the input that was not committed
+
+A kill paused an address's clients for 252 to 274 ms, against about 30 through gateways. The takeover was done after 80. The rest was the clients' own timer: a request that the dead host had not committed is lost, and Linux resends it after 200 ms. With 200 sessions some request always is. Each switchover cost the same.
+
+## What makes Linux resend early
+
+These come from reading its TCP, and from captures. Only the last row was built.
+
+| A receiver could | Linux then | Verdict |
+|---|---|---|
+| Send duplicate ACKs | Ignores them, if SACK was agreed | No |
+| Decline SACK, and send duplicates | Counts no more of them than it has segments in flight, less one | Nothing for a lone request, and worse under loss |
+| Shut the window and open it | Resends nothing that is in flight | No |
+| Hold back an ACK, so that a new one arms a tail loss probe | Adds 200 ms to that probe if one segment is in flight | No |
+| SACK uncommitted input, and renege | Resends after 10 ms. But it drops a block that starts at the ACK, and marks no part of a small segment | Nothing for a lone request |
+| Forge a SACK or an ICMP error | Resends | A lie |
+| Truly have a later segment, and SACK it | Resends all earlier ones at once (RACK) | **Chosen** |
+
+A streaming client soon fills its congestion window, so it sends no later segment by itself. Its one tail loss probe goes to the dead host.
+
+## Who has that segment
+
+| Keeper | Verdict |
+|---|---|
+| The standby, from a mirror of all input | It would take twenty primaries' packets, and still lack those that came after the death |
+| A second process that holds the sockets | systemd and the OOM killer end both |
+| The old filter, with a log of all packets | Bulk clients would push a quiet one's request out |
+| The old filter, pushing at the successor's announcement | A stale ACK in that segment would count as the peer's answer, and could hide a rollback (T5) |
+| **The old filter, with one segment for each connection, which the successor asks for** | Built (T7) |
+
+The filter stays attached when its process dies, and goes on keeping what arrives. A successor broadcasts one question, and then asks each machine that answers, for each peer whose answer to the probe shows a gap. The filter turns that frame into the kept packet. To TCP it is a late copy, so no rule had to change.
+
+- The packet keeps its checksum. A new one would make a damaged packet valid, so only merged packets and those that were never on a wire get one.
+- An owner that stops now leaves its filter for a second or two, for the sake of switchovers.
+- It costs a copy of each segment, and 2 KiB for each connection.
+- It does nothing if the whole machine dies, if the successor is on the same machine, or for a segment of over 1,460 bytes.
+
+## The lease stays
+
+A successor outwaits 66 ms. A refused dial does not prove the old owner dead: a firewall refuses too, and the old owner may then still release. The old filter could say that its process is gone, but the clients' link may be the only one that it hears, and that would make safety depend on an unauthenticated frame.
+
+## What it gained
+
+With a light load, the clients of Debian's servers wait 71 to 121 ms for a kill, and 214 once under `redis-benchmark`. They waited 220 to 249 before ([address-tcp.md](address-tcp.md)).
+
+**In a burst the targets are missed.** These are of `bench/rack --burst --in-bursts --resident 128MiB --witness-dir tmpfs` on a quiet virtual machine of 32 cores, one run each. They are from before sockets were read by the rhythm of releases. No connection dropped, and every answer was right.
+
+| Guests, and fault | Deaths | Median of the longest wait, ms | Worst | Target |
+|---|---|---|---|---|
+| 8, kill, no recall | 12 | 330 | 494 | 200 |
+| 8, kill | 12 | 311 | 492 | 200 |
+| 20, kill | 11 | 474 | 926 | 200 |
+| 8, silent | 12 | 698 | 738 | 450 |
+| 20, six kills at once | 6 | 808 | 1,131 for a bystander | |
+
+A new connection waits 1,030 ms, for its second SYN.
+
+I expected the timer to be the whole gap. A capture of a kill in a burst shows otherwise. The successor spoke at 68 ms, and all 200 clients were resending by 90. Five of them timed out in the whole run. But 20,000 requests then wait for one thread, so a commit takes 45 to 60 ms, and a client needs three or four to get its congestion window back. The narrow window below takes one or two of those.
+
+The silent deaths fall into two groups, at about 380 and 700 ms. I take the second for takeovers that end after the clients' first timeout, whose next comes 400 ms later. That was not traced. Nothing that a successor says can hasten it, so only quicker detection would help.
+
+Six silent deaths at once passed in one try. In the next there was no takeover in 60 s, while the six stayed down. They may have been three of some workload's five notaries, which the benchmark does not avoid. That was not traced either.
+
+## Large messages
+
+The SACK misleads BBR as a timeout does, and clients of 100 kB slept for up to 2 s. So a large flight gets a window of 128 bytes before the recall too. Linux ignores a narrower window that comes with no new number, so a shut one goes first.
+
+These are of `LongestWaitInEachFault`, with four peers and 25 faults of each kind, as the median and the worst in ms. The machine was busy.
+
+| Version | Kill | Cut off | Power cut | Worst of all with 1% loss, in each run |
+|---|---|---|---|---|
+| No recall | 307, 371 | 312, 406 | 336, 465 | 791, 1,310, 1,658 |
+| Recall, narrow only after it | 201, 260 | 205, 1,652 | 333, 441 | 2,319 |
+| **Narrow before it too** | 198, 328 | 217, 251 | 333, 429 | 2,134, 2,811, 3,708 |
+| Narrow only before it | | 274, 863 | | |
+| The chosen one, narrow for up to 500 ms | | | | 1,689, 1,702 |
+
+So with loss the bound of a second is missed, and recall makes the worst case worse. A lost packet outlasts the narrow window. Holding it longer helps, but would stall any TCP that does not use so small a window, and none but Linux was tried.
+
+## Next
+
+- Give back the whole flight, and not its last segment. Nothing would be resent, so no client would lose its congestion window or its rate, and the narrow window could go.
+- Take input during the 66 ms, so that the guest works the backlog off meanwhile.
+- Keep the last SYNs too.
