@@ -10,7 +10,7 @@ Now everything is in `MemoryBudget`, in this order of rank.
 | Any other image | Room if everything fits |
 | A program | Its size, once for each hash, room or not |
 | A child of `fork` | Half of its parent's heap while that is a primary, room or not. The host cannot see when one runs |
-| A restore's buffers | Half of what is left, between 10 and 104 MiB |
+| A restore's buffers | Half of what is left, between 42 and 136 MiB, or a wait for its turn |
 | A laggard's entries, and spilled epochs | Together half of what is free, or a refusal |
 
 The first 128 MiB beside the images come on top of `--memory`. Without that, a standby host that is sized for exactly twenty guests would refuse the last one over a program of 3 MB.
@@ -26,4 +26,7 @@ Placement sends from memory, so a primary whose disk has stalled can still place
 |---|---|
 | Restores take turns at one allowance | One whose witness has stalled would hold the others up for a minute |
 | Smaller buffers for all | A large guest's log is applied on sixteen cores, which small windows leave idle |
-| **Each takes half of what is left, and no more than half its image** | Chosen. Nobody waits |
+| Each takes half of what is left, down to 10 MiB, and none waits | Built first. Twenty restores took 1,123 MiB beside their images, from 2,500. The wrong guess was that the windows were all: the decoders and the witness's reading take about 30 MiB more for each |
+| **The same, but one that finds too little waits, until no other has begun or ended for 3 s** | Chosen. 586 MiB, in one run. A stalled restore delays the next by 3 s |
+
+That is still more than the 320 MiB which that host had free. Each new primary keeps up to 8 MiB of its log, and the witnesses' reading for other hosts is not booked.

@@ -80,7 +80,7 @@ Result<MemoryBudget::ImagePtr> MemoryBudget::overdraw_image(const protocol::Spec
   return image;
 }
 
-// Each takes half of what is left, so none waits for another, whose witness may have stalled.
+// Each takes half of what is left.
 MemoryBudget::Booking MemoryBudget::book_buffers(uint64_t least, uint64_t most) {
   const std::lock_guard lock(mutex_);
   const uint64_t free = beyond(within_cgroup(capacity_ + kOwnBytes), images_locked() + *booked_ + *lent_);

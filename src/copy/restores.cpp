@@ -11,6 +11,46 @@ namespace ccr::copy {
 namespace {
 
 constexpr Duration kStalledRestoreAfter = 1min;  // without one read of the witness's disk
+constexpr uint64_t kReadingBytes = 32 * kMiB;    // for the decoders, and a witness in this process
+constexpr Duration kLongestWaitForTurn = 3s;     // since another's began or ended: that may have stalled
+
+// A restore's share of the host's memory. It blocks while others hold so much that not even `least` is left.
+class Turn {
+ public:
+  Turn(MemoryBudget& memory, uint64_t least, uint64_t most) {
+    std::unique_lock lock(all().mutex);
+    while (all().count > 0 && memory.book_buffers(0, least).bytes() < least &&
+           Clock::now() < all().changed_at + kLongestWaitForTurn)
+      all().ended.wait_until(lock, all().changed_at + kLongestWaitForTurn);
+    booking_ = memory.book_buffers(least, most);
+    ++all().count;
+    all().changed_at = Clock::now();
+  }
+  Turn(const Turn&) = delete;
+  ~Turn() {
+    const std::scoped_lock lock(all().mutex);
+    booking_ = {};
+    --all().count;
+    all().changed_at = Clock::now();
+    all().ended.notify_all();
+  }
+
+  uint64_t bytes() const { return booking_.bytes(); }
+
+ private:
+  struct All {
+    std::mutex mutex;
+    std::condition_variable ended;
+    int count = 0;
+    Time changed_at{};
+  };
+  static All& all() {
+    static auto* const all = new All;  // a restore may go on while the process exits
+    return *all;
+  }
+
+  MemoryBudget::Booking booking_;
+};
 
 // Reads at full speed, for as long as somebody waits for the result.
 class RestorePace final : public witness::Pace {
@@ -82,16 +122,17 @@ Result<> send_restore(const std::stop_token& stop, net::BlockingLink link, witne
   return sender.end(here ? store.read_stored(index, pace, *here) : store.read_stored(index, pace, sender));
 }
 
-// A small guest's log is soon applied, whatever the buffers.
 Result<std::shared_ptr<resync::Rebuild>> rebuild_into(const std::shared_ptr<image::Image>& image,
                                                       MemoryBudget& memory,
                                                       resync::IfDifferent if_different) {
   using resync::Rebuild;
-  const size_t most = std::min<size_t>(image->page_count() * kPageSize / 2, Rebuild::kMostBufferBytes);
-  const auto buffers =
-      std::make_shared<MemoryBudget::Booking>(memory.book_buffers(Rebuild::kLeastBufferBytes, most));
-  const auto has_room = [&memory, buffers](uint64_t bytes) { return memory.has_room(bytes); };
-  return Rebuild::into(image, has_room, if_different, buffers->bytes());
+  // A small guest's log is soon applied, whatever the buffers.
+  const size_t most = std::clamp<size_t>(image->page_count() * kPageSize / 2, Rebuild::kLeastBufferBytes,
+                                         Rebuild::kMostBufferBytes);
+  const auto turn =
+      std::make_shared<Turn>(memory, Rebuild::kLeastBufferBytes + kReadingBytes, most + kReadingBytes);
+  const auto has_room = [&memory, turn](uint64_t bytes) { return memory.has_room(bytes); };
+  return Rebuild::into(image, has_room, if_different, turn->bytes() - kReadingBytes);
 }
 
 Result<protocol::Holding> fetch_restore(Services& services, const protocol::Member& witness,

@@ -24,7 +24,7 @@ struct RestoreRequest {
 // With a `rebuild` of 0, the witness applies its log itself.
 Result<> send_restore(const std::stop_token& stop, net::BlockingLink link, witness::Store& store,
                       protocol::Index index, uint64_t rebuild, std::atomic<int>& percent);
-// Its buffers are booked for as long as it lives, and are smaller where memory is short.
+// Its buffers are booked for as long as it lives, and it may wait its turn for them.
 Result<std::shared_ptr<resync::Rebuild>> rebuild_into(const std::shared_ptr<image::Image>& image,
                                                       MemoryBudget& memory, resync::IfDifferent if_different);
 Result<protocol::Holding> fetch_restore(Services& services, const protocol::Member& witness,

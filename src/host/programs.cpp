@@ -55,7 +55,7 @@ Result<Blob> Programs::read(const std::string& hash) {
   const Path path = file_of(hash);
   const std::optional<Blob> held = recall(hash);
   if (held) CCR_TRY(compare(path, held->view()));
-  const Blob program = held ? *held : CCR_TRY(read_anew(hash));
+  Blob program = held ? *held : CCR_TRY(read_anew(hash));
   std::error_code error;
   if ((std::filesystem::status(path, error).permissions() & std::filesystem::perms::owner_exec) ==
       std::filesystem::perms::none) {

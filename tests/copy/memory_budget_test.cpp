@@ -27,7 +27,7 @@ TEST(MemoryBudget, ALargeProgramKeepsOutNewImagesButNoRestore) {
   EXPECT_EQ(budget.used(), 0);
 }
 
-TEST(MemoryBudget, RestoresShareWhatIsFreeAndNoneWaits) {
+TEST(MemoryBudget, RestoresShareWhatIsFree) {
   MemoryBudget budget(256 * kMiB, false);
   const auto image = budget.create_image(spec_of(128 * kMiB)).value();
   std::vector<MemoryBudget::Booking> buffers(20);
