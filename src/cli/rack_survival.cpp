@@ -12,16 +12,26 @@ namespace ccr::cli {
 using directory::HostInfo;
 using protocol::Role;
 
+constexpr size_t kLeastRacks = 3;
+
 Result<> check_racks(const protocol::Spec& spec, const std::vector<HostInfo>& hosts) {
   std::vector<protocol::Site> sites;
   std::map<std::string, size_t> sizes;
+  std::set<std::string> with_disks;
   for (const HostInfo& host : hosts) {
     if (host.rack.empty() || host.draining || host.record_format < directory::format_of(spec)) continue;
     sites.push_back({host.name, host.rack});
     ++sizes[host.rack];
+    if (!host.roles.empty()) with_disks.insert(host.rack);
   }
   const std::vector<protocol::Site> seats = choose_seats(sites, spec.rack);
-  if (seats.size() == protocol::kNotaries && !crowding_of(seats, spec.rack).needs_one_rack) return {};
+  if (seats.size() == protocol::kNotaries && !crowding_of(seats, spec.rack).needs_one_rack) {
+    if (with_disks.size() >= kLeastRacks) return {};
+    return fail(
+        "--survive rack needs three racks whose hosts take copies, since a workload that has left its own "
+        "still needs a witness in another; outside {} there are only notaries",
+        fmt::join(with_disks, " and "));
+  }
   std::vector<std::string> found;
   found.reserve(sizes.size());
   for (const auto& [rack, size] : sizes) found.push_back(fmt::format("{} in rack {}", size, rack));

@@ -6,7 +6,7 @@
 
 namespace ccr::cli {
 
-// Fails unless a quorum of that workload's notaries could outlive any one rack.
+// Fails unless a quorum of that workload's notaries, and disks in two racks, could outlive any one rack.
 Result<> check_racks(const protocol::Spec& spec, const std::vector<directory::HostInfo>& hosts);
 
 // For a workload that runs as in `record`, and is to have the settings of `wanted`. Returns the host to which

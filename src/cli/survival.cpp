@@ -54,6 +54,7 @@ bool rehouse(std::vector<uint64_t> copies, std::vector<Place>& places) {
     if (best == places.end() || best->free < size) return false;
     best->free -= size;
     best->copies.push_back(size);
+    best->may_die = true;
   }
   return true;
 }
