@@ -28,6 +28,11 @@ Each entry records one decision: the problem, the options with their measurement
 - [matcher](matcher.md): The matcher's design
 - [address](address.md): How an address's connections join entries and checkpoints, and how the primary's loop serves them
 - [address-tcp](address-tcp.md): TCP that another host can continue: the filter, FINs, floods, and BBR's sleep after a takeover
+- [recall](recall.md): Handing a successor the input that was not committed, and the pause at an address
+- [racks](racks.md): Notaries over racks, and `--survive rack`
+- [readiness](readiness.md): Readiness asks what a failover asks
+- [eviction](eviction.md): Evicting a standby for a workload that is down
+- [memory-account](memory-account.md): One account of a host's memory
 
 ## The speed of a reply
 
@@ -43,6 +48,8 @@ Each entry records one decision: the problem, the options with their measurement
 - [one-disk](one-disk.md): A shared disk's 10,000 appends a second, and the write to try next
 - [load-client](load-client.md): The load client's own cost
 - [edge](edge.md): The load client and the gateway in a burst
+- [where-the-time-goes](where-the-time-goes.md): Each stage of a reply beside its limit, on separate machines and on one
+- [rhythm](rhythm.md): When a primary reads its address, the burst's roofline, and which mechanisms for a crowded machine stay
 
 ## Stores and bytes
 
@@ -59,6 +66,8 @@ Each entry records one decision: the problem, the options with their measurement
 - [codec](codec.md): The codec
 - [bytes](bytes.md): What a byte costs between the guest and its replicas. **Replaced in part:** patches on a link with room, by [lines](lines.md)
 - [cheaper-bytes](cheaper-bytes.md): A faster cipher, and what else the hosts spend in a burst. **Replaced in part:** TLS's records, by [records](records.md)
+- [split-lines](split-lines.md): Full lines apart from partial ones, and text as edits
+- [cost-of-a-line](cost-of-a-line.md): Where a line's time goes from store to standby, and why dense guests miss their target
 
 ## Slow or dead
 
@@ -79,7 +88,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [archive-health](archive-health.md): An archive's health is read from its store
 - [one-protocol](one-protocol.md): No reply under a record without notaries
 - [hand-over-marks](hand-over-marks.md): When a hand-over's mark can be trusted
-- [disk-budget](disk-budget.md): One budget for each disk, unfinished
+- [disk-budget](disk-budget.md): One budget for each disk
 - [matcher-bounds](matcher-bounds.md): Each trader's share of the matcher
 - [deleting](deleting.md): What may be deleted
 - [recovery-with-notaries](recovery-with-notaries.md): Plain and forced recovery by the notaries' word
@@ -125,6 +134,10 @@ Each entry records one decision: the problem, the options with their measurement
 - [time-priority](time-priority.md): No request of the matcher waits for another session's work
 - [checks-and-swaps](checks-and-swaps.md): A command's check is part of its swap, and an audit of all
 - [linking-as-the-loader-does](linking-as-the-loader-does.md): Making a static guest choose the code that the loader would, or refusing it
+- [environment](environment.md): A program's variables and time zones
+- [spinning](spinning.md): Threads that spin
+- [publishing](publishing.md): Datagrams that wait for their release
+- [trimming](trimming.md): `cp --follow --trim`, and `cp` into a guest
 
 ## Decisions that were replaced
 
@@ -158,6 +171,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [noisy-links](noisy-links.md): A noisy link is not a full one
 - [earlier-fleet-figures](earlier-fleet-figures.md): The fleet's earlier figures
 - [earlier-figures](earlier-figures.md): Figures of latency, failover, the codec and the link before 0.5.0
+- [address-tested](address-tested.md): An independent test of the address
 
 ## Bugs
 

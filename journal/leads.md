@@ -19,9 +19,14 @@ None of these has been shown to lose a reply or to give a wrong one. Each goes o
 | A workload stays `unprotected` for 70 s | Once, with small disks | Its standby had the only host with room for a far witness, and did not move |
 | An archive names a gap, though no reply is missing | Once, in a rolling upgrade, while four hosts ran 0.5.0 | |
 | `recover --as` refuses unless three hosts have room for a witness | While hosts were gone | It shares `create`'s check, which its dry run lacks |
+| Six silent deaths at once, and no takeover in 60 s while they stayed down | Once, in `bench/rack --burst --in-bursts --fault silent:6` | Three of a workload's five notaries were among them, in a cluster of one rack |
+| After an outage, one client holds an address's whole guest for 11 s, and for over 100 s with 1% loss and repeated faults | [The address's test](address-tested.md) | Its retransmission timer has backed off. An ICMP error as in RFC 6069 might undo that. `ccr status` does not name the wait |
+| With 1% loss, a client that sends 100 kB messages waits up to 3.7 s in a failover at an address | [Recall](recall.md) | Its own TCP's timers |
 
 ## Found by reading
 
+- A workload with `--survive rack` whose second witness is at home says `protected`, though the death of the one outside holds its replies for a fill.
+- Workloads behind gateways lack [split lines](split-lines.md), since a host of 0.5.0 may be their replica.
 - A host that `recover --hosts --force` left out no longer exposes a rollback when it returns.
 - `recover --hosts` asks for a whole `--memory` of disk, and with `--all` counts the same room for every workload.
 - One search of a matcher's session's fills, or a Logon's doubt of them, can take 1,048,576 steps in a callback. A search took 65 to 70 ms, and a trader with a million unconfirmed fills can repeat it after 16 ms. It delays all others, and reorders nobody.

@@ -462,16 +462,20 @@ Each of these has a page, which says how far it is fixed:
 - [725](bug-725-apply-again-halts-the-next.md): each repeat of `apply --upgrade` halted one more workload
 - [726](bug-726-dry-run-passes-what-fails.md): a dry run passed what then failed
 - [727](bug-727-large-report-shows-all-down.md): a large report made a host look silent
-- [728](bug-728-own-log-fills-every-disk.md): ccr's own logs fill every disk (open)
-- [730](bug-730-full-of-merged-log-never-reopens.md): a witness that is full of merged log never opens again (open)
-- [732](bug-732-slow-backup-fills-the-disk.md): a slow backup fills the disk (open)
+- [728](bug-728-own-log-fills-every-disk.md): ccr's own logs fill every disk
+- [729](bug-729-standby-takes-the-spare-from-a-restore.md): a new standby took the only host for a restore
+- [730](bug-730-full-of-merged-log-never-reopens.md): a witness that is full of merged log never opens again
+- [731](bug-731-handshakes-keep-etcd-down.md): TLS handshakes kept etcd down after an overload had ended
+- [732](bug-732-slow-backup-fills-the-disk.md): a slow backup fills the disk
 - [733](bug-733-large-sectors.md): `doctor` passed a disk on which no witness can be kept
 - [734](bug-734-openssl-settings.md): a hardened `openssl.cnf` broke links, or aborted ccr
 - [735](bug-735-host-ignores-its-cgroup.md): a host without `--memory` took more than its cgroup allows
+- [736](bug-736-programs-and-restores-take-unbudgeted-memory.md): programs and restores took gigabytes beyond `--memory`
+- [738](bug-738-protected-while-the-primary-lacks-etcd.md): `protected` stood while the primary could not reach etcd
 - [739](bug-739-dead-site-resolves-alert.md): `CcrWorkloadDown` resolved when the last daemon that knew the workload died
 - [800](bug-800-one-error-passes-for-a-lost-witness.md): one error made a host say that it had lost a witness
-- [801](bug-801-old-copy-blocks-its-successor.md): an old copy blocks its own successor (open)
-- [802](bug-802-standby-that-cannot-log-stays.md): a standby that cannot log is never replaced (open)
+- [801](bug-801-old-copy-blocks-its-successor.md): an old copy blocks its own successor
+- [802](bug-802-standby-that-cannot-log-stays.md): a standby that cannot log is never replaced
 - [820](bug-820-unreadable-stopgap-log-forgotten.md): a stopgap log that could not be read at a start was forgotten
 - [821](bug-821-damaged-stopgap-log-deleted.md): a wholly damaged stopgap log was deleted as a blank
 - [822](bug-822-entries-before-damage-dropped.md): force lost the sound entries before a damaged one in a stopgap log
@@ -515,7 +519,7 @@ Each of these has a page, which says how far it is fixed:
 - [1204](bug-1204-rival-forced-recoveries.md): of two forced recoveries that did not see each other, a wrong clock let the earlier win
 - [1205](bug-1205-right-disk-after-force.md): after force took a disk's old snapshot, the right disk was deleted or halted the workload
 - [1206](bug-1206-floor-ahead-of-the-log.md): a power cut just after a takeover, with the far witness lost, needs force (open)
-- [1207](bug-1207-last-witness-comes-back-empty.md): a power cut that costs the only witness in sync needs an operator (open)
+- [1207](bug-1207-last-witness-comes-back-empty.md): a power cut that costs the only witness in sync needs an operator
 - [1208](bug-1208-status-shows-a-half-signed-swap.md): `status` may show a swap that is not sealed (open)
 - [1209](bug-1209-dry-run-forgotten.md): force forgot its dry run when a notary with a later note returned
 - [1220](bug-1220-moved-witness-counts-as-a-second-disk.md): a witness that is moved beside the other counts as a second disk
@@ -557,10 +561,17 @@ Each of these has a page, which says how far it is fixed:
 - [1661](bug-1661-given-file-replaced-a-save.md): `--file` replaced a program's save
 - [1662](bug-1662-late-exit-after-another-signal.md): a signal that asks for no end can cause one
 - [1700](bug-1700-restored-primary-counts-on-a-dead-standby.md): a restored primary counted on a dead standby's log, and held replies for good
-- [1801](bug-1801-protected-standby-cannot-log.md): a standby that cannot keep a stopgap log passes as ready (open)
-- [1802](bug-1802-standby-shares-a-witnesss-disk.md): a standby that shares a witness's disk passes as ready (open)
-- [1803](bug-1803-primary-behind-an-mtu-hole.md): a primary whose large packets are lost keeps its role (open)
-- [1804](bug-1804-crash-loop-fills-etcd.md): one client that keeps crashing a guest fills etcd (open)
-- [1805](bug-1805-few-hosts-stop-protected-workloads.md): three dead hosts can stop a protected workload (open)
-- [1806](bug-1806-missing-standby-polls-the-fleet.md): workloads without a standby keep reading the list of all hosts (open)
-- [1807](bug-1807-dead-standby-host-takes-every-spare.md): a dead standby host's standbys take every rack's spare (open)
+- [1801](bug-1801-protected-standby-cannot-log.md): a standby that cannot keep a stopgap log passes as ready
+- [1802](bug-1802-standby-shares-a-witnesss-disk.md): a standby that shares a witness's disk passes as ready
+- [1803](bug-1803-primary-behind-an-mtu-hole.md): a primary whose large packets are lost keeps its role
+- [1804](bug-1804-crash-loop-fills-etcd.md): one client that keeps crashing a guest fills etcd
+- [1805](bug-1805-few-hosts-stop-protected-workloads.md): three dead hosts can stop a protected workload
+- [1806](bug-1806-missing-standby-polls-the-fleet.md): workloads without a standby keep reading the list of all hosts
+- [1807](bug-1807-dead-standby-host-takes-every-spare.md): a dead standby host's standbys take every rack's spare
+- [1900](bug-1900-a-late-fin-passes-an-outage.md): after a long outage, a guest took input before a client's close
+- [1901](bug-1901-a-slow-switch-resets-every-client.md): a clients' switch that started late cost every connection
+- [1902](bug-1902-a-closed-address-takes-input.md): an address acknowledged input for two minutes after the guest's close
+- [1903](bug-1903-a-probe-passes-for-a-syn-cookie.md): one lost ACK broke a dial to a listener with SYN cookies
+- [2601](bug-2601-early-merge-releases-a-fills-entries.md): a merge made a fill's entries pass for released
+- [6101](bug-6101-new-standby-misses-its-swap.md): a standby that had just joined took a second to take over
+- [6102](bug-6102-frozen-disk-delays-restores.md): one host's frozen disk delayed other workloads' repairs by half a minute
