@@ -161,8 +161,8 @@ class ApplyCommand : public Command {
                       [&](size_t index) { return check_running(cluster, running[index]); });
     }
     return fail(
-        "--upgrade changes a program, its arguments and its files; a workload keeps its address, and the "
-        "ports there");
+        "--upgrade changes a program, its arguments and its files; a workload with an address keeps its "
+        "ports");
   }
 
  private:

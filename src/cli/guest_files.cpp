@@ -26,8 +26,11 @@ struct Answer {
 // Asks whichever host is the primary by now. The guest's refusal is final, and so is a change of its history.
 class FileLink {
  public:
-  FileLink(const Cluster& cluster, const protocol::Record& record, std::string path)
-      : cluster_(cluster), record_(record), path_(std::move(path)) {}
+  // `check` comes before each try, since the last may be hours after the first.
+  FileLink(
+      const Cluster& cluster, const protocol::Record& record, std::string path,
+      std::function<Result<>()> check = [] { return Result<>(); })
+      : cluster_(cluster), record_(record), path_(std::move(path)), check_(std::move(check)) {}
 
   Result<Answer> ask(FileRequest request, ByteView piece, std::optional<Duration> patience) {
     if (path_.size() >= PATH_MAX) return fail("the path is too long");
@@ -39,6 +42,7 @@ class FileLink {
     std::string last_problem;
     for (const Time began = Clock::now();; next_lookup_ = {}) {
       CCR_TRY(look_up());
+      CCR_TRY(check_());
       const Result<Bytes> answer =
           record_.primary.id == 0
               ? fail("it is down")
@@ -84,6 +88,7 @@ class FileLink {
   const Cluster& cluster_;
   protocol::Record record_;
   std::string path_;
+  std::function<Result<>()> check_;
   Time next_lookup_ = Clock::now() + kLookupInterval;
 };
 
@@ -92,12 +97,11 @@ class FileLink {
 Result<> follow_guest_file(const Cluster& cluster, const protocol::Record& record, const std::string& path,
                            const Path& local, bool trims) {
   FollowedCopy copy = CCR_TRY(FollowedCopy::open(local, cluster.stop));
-  FileLink link(cluster, record, path);
+  FileLink link(cluster, record, path, [&copy] { return copy.check_in_place(); });
   FileRequest request{.kind = trims ? FileRequest::Kind::kTrim : FileRequest::Kind::kFollow,
                       .sender = copy.identity()};
   bool was_held_back = false;
   for (std::optional patience = kFirstAnswerLimit; !cluster.stop.stop_requested(); patience.reset()) {
-    CCR_TRY(copy.check_in_place());
     request.offset = copy.size();
     request.digest = copy.digest();
     const Result<Answer> answer = link.ask(request, {}, patience);

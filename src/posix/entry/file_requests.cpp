@@ -105,8 +105,8 @@ Objection check_target(const Place& place, const FileRequest& request) {
 
 // The program's own writes must not fail for this.
 Objection begin_upload(const FileRequest& request) {
-  const Objection no_room = "it would take more than half of the " + text_of(Contents::room()) +
-                            " bytes that files have left: see `ccr resize`";
+  Objection no_room = "it would take more than half of the " + text_of(Contents::room()) +
+                      " bytes that files have left: see `ccr resize`";
   if (request.size > Contents::room() / 2 || !has_room()) return no_room;
   const auto file = make<Node>(S_IFREG | (DEFFILEMODE & ~creation_mask()));
   if (!file->contents.reserve(0, request.size)) return no_room;

@@ -33,7 +33,8 @@ RECIPES = {
     # A guest has no dlopen, so the modules that the server imports are built in.
     "python3.11": "printf '*static*\\n' >Modules/Setup.local"
     " && sed -En 's/^#((_socket|select|math|array|_struct|binascii|_contextvars|_posixsubprocess|fcntl) )"
-    "/\\1/p' Modules/Setup >>Modules/Setup.local && ([ -e config.status ] || ./configure) && make python",
+    "/\\1/p' Modules/Setup >>Modules/Setup.local && ([ -e config.status ] || ./configure OPT=-O1)"
+    " && make python",
     "rust": f'rustc -O -C linker="$CC" {Path(__file__).with_name("counter.rs")}',
     "quickfix": f"touch ChangeLog && mkdir -p lib && {CONFIGURE} --enable-static CXXFLAGS='-O2 -std=c++14')"
     " && make -C src/C++ SUBDIRS= && make -C examples/executor/C++ executor"

@@ -42,7 +42,7 @@ template <Wait kWait>
 void serve_in_stages() {
   const int listener = socket(AF_INET, SOCK_STREAM, 0);
   const sockaddr_in address{AF_INET, htons(7000)};
-  bind(listener, reinterpret_cast<const sockaddr*>(&address), sizeof address);
+  if (bind(listener, reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) return;
   listen(listener, SOMAXCONN);
   const std::jthread engine([] {
     for (int seen = 0;; ++seen) await_change<kWait>(read_lines, seen), raise<kWait>(done_lines);
