@@ -59,6 +59,16 @@ The boost also went by the age of the guest's queue, and an address's backlog st
 
 Part of a boost's gain comes from the load client, which gets cheaper when it is late. A primary with its own machine gains nothing. Boosting all the time changed no steady p99.
 
+A third sitting tried more, each beside the fixed boost. Cells have the worst server's p99 in each burst.
+
+| | tmpfs | Disk |
+|---|---|---|
+| No thread moves itself | 182, 165, 299, 221, 128, 150 | 369, 348, 389, 369, 827 |
+| **They do** | 213, 174, 188, 195, 160, 126 | 223, 201, 215, 217, 252 |
+| They do not, and a surge's reads are 8 ms apart | 203, 125, 252, 176, 223, 125 | |
+| The same with 16 ms | 164, 328, 303, 188, 231, 145 | 365, 324, 381, 422, 844 |
+| They do not, and the boost rises from 6 to 19 with the wait | 162, 223, 227, 205, 135, 117 | |
+
 ## The roofline
 
 A burst may take 14.5 µs a request before it falls behind, and each further one adds 14 ms. These are µs a request in the half second around one, on tmpfs:
@@ -89,7 +99,25 @@ Steady, a request takes 48 µs, or 24 cores, where waits for a core begin. A rou
 
 | Switched off | Burst on tmpfs: worst server's p99 in ms, with and without | Verdict |
 |---|---|---|
-| Threads that wait move themselves | By address 182, 143; with no boost 217, 160; with the new boost 124, 168. Through gateways 112, 111; with no boost 125, 126. Steady 19.5, 19.1 | Deleted: `attempts/core-seeker.patch`. It [had gained a third](burst-scheduling.md#a-thread-that-waits-moves-itself) before there was a boost |
+| Threads that wait move themselves | By address 182, 143; with no boost 217, 160; with the new boost 124, 168. Through gateways 112, 111; with no boost 125, 126. Steady 19.5, 19.1 | Stays: see below |
 | The boost by age | By address 182, 217. Through gateways 112, 125 | Stays, for gateways |
 | Compression for a slow disk | It never fired in the steady runs with the rhythm | Stays. No disk here was slow enough to test it |
 | Patience with late replicas | Not switched off. A standby, which gets none outside a surge, stepped aside once in each of three runs | Stays |
+
+I deleted the moves on those figures, and had to put them back. All of those bursts were on tmpfs. With a disk, the moves take the p99 from 369 ms to 217, and the mean hold from 45 to 20.
+My guess is that a log's thread and the kernel's workers, which have no boost, starve behind threads that have one. **The fixed boost itself was compared with the boost by age only on tmpfs.** Try that with a disk next, and a boost for the log's thread.
+
+## Whole runs
+
+One run each, in the third sitting, **while the moves were deleted**. What ships has not been timed in a whole run.
+
+| `bench/rack --guests 20` | Worst server's p99, ms | Protected |
+|---|--:|---|
+| 6 s | 19.7 | 100% |
+| `--burst`, 6 s | 332 | 99.60%, which fails: a standby stepped aside after 10 ms |
+| `--burst`, 60 s and 1 GiB, with 4% of the CPU stolen | 565 | 99.91% |
+| The same with `--gateways 2`, and little stolen | 369 | 100% |
+
+With `--in-bursts --fault kill --tries 3`, the victims paused for 323 to 697 ms. The others' longest waits were 458 to 486, against 402 in the burst with no fault.
+
+**The aims were 0.4 of the gateways' steady p99, half of a burst's and a quarter of a minute's. Steady it is 0.6 to 0.8, and a burst by address is still slower than one through gateways.**

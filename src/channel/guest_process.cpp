@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/core_seeker.h"
 #include "base/shortage.h"
 #include "channel/changed_pages.h"
 #include "channel/child.h"
@@ -87,6 +88,7 @@ struct GuestProcess::State {
   std::unique_ptr<Child> child;
   Shared& shared;
   Watchdog watchdog;
+  CoreSeeker seeker{child->pid()};
   bool parked;
   std::optional<bool> is_sound;  // once its memory is checked
   uint32_t wanted_mode = 0;
@@ -316,6 +318,7 @@ std::optional<Crash> GuestProcess::check(Time now) {
   if (!state.killed) {
     state.crash = state.watchdog.check(now, ready() && !state.parked);
     state.killed = state.crash.has_value();
+    if (!state.killed) state.seeker.step(now);
   }
   return state.crash;
 }

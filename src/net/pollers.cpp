@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 
+#include "base/core_seeker.h"
 #include "base/hash.h"
 #include "base/heap.h"
 #include "base/priority.h"
@@ -93,6 +94,7 @@ Pollers::~Pollers() {
 void Pollers::run(Loop& loop, const Step& step) {
   pool_this_threads_buffers();
   pacing::Traffic traffic;
+  CoreSeeker seeker;
   Boost boost;
   Time next_request{};
   ++loops_;
@@ -100,6 +102,7 @@ void Pollers::run(Loop& loop, const Step& step) {
     if (loop.run_once(next->due)) traffic.on_work(loop.woke_at());
     next = step(Polling::kNo);
     boost.set(next ? next->boost : 0);
+    if (traffic.is_thick() || !has_crowd()) seeker.step(loop.woke_at());  // hundreds would only swap places
     if (!next || !traffic.is_thick() || loop.woke_at() < next_request) continue;
     next_request = loop.woke_at() + kAskAgainAfter;
     keep_measuring();
