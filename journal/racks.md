@@ -42,3 +42,20 @@ A rack that is not known counts as the primary's, so a gap costs time. A host th
 ## Status
 
 `survives` is computed from the record and the list of hosts alone, by taking away each host and each rack in turn. Room is counted by killing the fullest host again and again, and packing its copies into the rest.
+
+## What it costs
+
+`bench/survive-rack`, with one matcher at 25,000 requests a second, no distance between racks, and three runs of each in turn on a busy machine:
+
+| `--survive` | Median, ms | p99, ms | To witnesses on other hosts, MB |
+|---|---|---|---|
+| `host` | 0.51, 0.60, 1.01 | 5.1, 15.5, 15.2 | 43, 42, 41 |
+| `rack` | 1.18, 0.75, 0.63 | 12.5, 7.0, 6.3 | 80, 83, 84 |
+
+So the bytes double, and any other cost is lost in the noise. A reply also waits for the longer round trip to the two racks, which has not been measured, since this kernel cannot delay packets.
+A lost rack cost its clients 3.5 s where two other racks had the witnesses, and 5.8 to 6.6 s where one had to be filled, with 64 MiB guests in network namespaces.
+
+## The standby host's death
+
+A standby that froze in a burst cost seven matchers 400 ms on one crowded machine, where the target is 100. They stepped aside after the 100 ms that a replica gets while its primary is short of cores, and the burst's backlog took the rest.
+That excuse assumes one machine, so a standby over 0.5 ms away no longer has it. The simulator's pause is then under 80 ms. It has not run on separate machines.

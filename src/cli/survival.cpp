@@ -135,9 +135,10 @@ std::vector<RackStatus> sum_up_racks(const std::vector<WorkloadStatus>& workload
     for (const char* state : {"down", "unknown", "holding", "unprotected", "protected"}) rack.states[state];
     racks.push_back(std::move(rack));
   }
-  std::ranges::stable_sort(racks, std::greater(), [](const RackStatus& rack) {
-    return std::pair(rack.states.at("down") + rack.states.at("holding"),
-                     rack.workloads - rack.states.at("protected"));
+  std::ranges::sort(racks, {}, [](const RackStatus& rack) {
+    const auto count = [&](const char* state) { return static_cast<int64_t>(rack.states.at(state)); };
+    return std::tuple(-count("down") - count("holding"), -count("unknown") - count("unprotected"),
+                      std::string_view(rack.name));
   });
   return racks;
 }

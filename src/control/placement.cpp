@@ -4,6 +4,7 @@
 #include <map>
 #include <mutex>
 #include <random>
+#include <ranges>
 
 #include "base/hash.h"
 #include "base/stop.h"
@@ -33,9 +34,12 @@ class SilentHosts {
   void move_last(std::span<HostInfo> hosts) {
     const std::lock_guard lock(mutex_);
     std::erase_if(silences_, [now = Clock::now()](const auto& one) { return one.second.until <= now; });
-    std::ranges::stable_sort(hosts, {}, [&](const HostInfo& host) {
-      return silences_.contains(host.address) ? 2 : count_in(host.rack) >= 2 ? 1 : 0;
-    });
+    std::multimap<int, HostInfo> ordered;
+    for (HostInfo& host : hosts) {
+      const int doubt = silences_.contains(host.address) ? 2 : count_in(host.rack) >= 2 ? 1 : 0;
+      ordered.emplace(doubt, std::move(host));
+    }
+    std::ranges::move(ordered | std::views::values, hosts.begin());
   }
 
   bool doubts(const std::string& rack) {

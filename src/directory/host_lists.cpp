@@ -22,6 +22,11 @@ bool has_enough_racks(const std::vector<HostInfo>& hosts, const std::string& own
       std::ranges::count_if(takers, [](const auto& one) { return one.second >= 2; }), kRacksNearby);
 }
 
+bool is_same_write(const KeyValue& one, const KeyValue& other) {
+  return std::tie(one.key, one.revision, one.lease, one.value) ==
+         std::tie(other.key, other.revision, other.lease, other.value);
+}
+
 }  // namespace
 
 bool is_marked_draining(const Range& marks, const std::string& host) {
@@ -33,10 +38,8 @@ Result<HostLists::Lists> HostLists::refresh(const std::vector<std::string>& rack
   const List blank{.connections = etcd_.connections_opened(), .asked = Clock::now()};
   std::vector<Json> reads;
   for (size_t index = 0; index < racks.size(); ++index) {
-    std::shared_ptr<const List>& old = lists[index];
-    if (old && old->connections != blank.connections) old.reset();
-    reads.push_back(txn::get_prefix(racks[index].empty() ? keys::kHosts : keys::rack(racks[index]),
-                                    old ? old->revision : 0));
+    const std::string prefix = racks[index].empty() ? keys::kHosts : keys::rack(racks[index]);
+    reads.push_back(txn::get_prefix(prefix, lists[index] ? lists[index]->newest.revision - 1 : 0));
   }
   reads.insert(reads.end(), {txn::get(keys::kRestored), txn::get_prefix(keys::kDraining)});
   const TxnResult result = CCR_TRY(etcd_.read(std::move(reads), Urgency::kRoutine));
@@ -46,13 +49,16 @@ Result<HostLists::Lists> HostLists::refresh(const std::vector<std::string>& rack
     list.revision = result.revision;
     list.restored = result.ranges[racks.size()].revision();
     if (old) list.entries = old->entries;
+    bool shares_history = old && old->connections == etcd_.connections_opened();
     for (const KeyValue& entry : result.ranges[index].entries) {
+      if (entry.revision > list.newest.revision) list.newest = entry;
+      shares_history |= old && is_same_write(entry, old->newest);
       Result<HostInfo> host = decode_value<HostInfo>(entry);
       if (!host) spdlog::warn("{}", host.error().message);
       list.entries[entry.key] = host ? std::optional(std::move(*host)) : std::nullopt;
     }
-    const bool follows_old = old && old->connections == etcd_.connections_opened() &&
-                             old->revision <= list.revision && old->restored == list.restored;
+    const bool follows_old =
+        shares_history && old->revision <= list.revision && old->restored == list.restored;
     if (old && (!follows_old || std::ssize(list.entries) != result.ranges[index].count)) continue;
     for (auto& [key, host] : list.entries) {
       if (host) host->draining = is_marked_draining(result.ranges.back(), host->name);

@@ -1,9 +1,10 @@
 // This process's copy of etcd's lists of hosts: that of the fleet, and one for each rack. The Directory owns
 // it, and any thread may call.
 //
-// A refresh asks for the entries that have changed since the copy's revision, and for the count of all, in
-// one linearizable read. If the count differs, some have gone, and it reads the list whole. It does so too
-// after any new connection: none outlasts a restore of etcd, which gives old revisions a new meaning.
+// A refresh asks for the newest entry that it has and all later ones, and for the count of all, in one
+// linearizable read. If the count differs, some have gone, and it reads the list whole. A restore of etcd
+// gives old revisions a new meaning. So it does the same unless that newest entry comes back as it was, or no
+// connection has been opened since: none outlasts a restore.
 #pragma once
 
 #include <map>
@@ -30,6 +31,7 @@ class HostLists {
  private:
   struct List {
     std::map<std::string, std::optional<HostInfo>> entries;  // by key; nothing if it is unreadable
+    KeyValue newest{};
     int64_t revision = 0;
     int64_t restored = 0;      // the revision of the mark of a restore
     uint64_t connections = 0;  // both from before it was read

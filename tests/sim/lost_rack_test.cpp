@@ -102,6 +102,14 @@ TEST_P(LostRack, AStandbyBesideTheLastWitnessOutsideReleasesNothingWithoutAnothe
   expect_back_unaided();
 }
 
+// As just after `ccr set`, when W6 does not yet count a rack as one disk.
+TEST_P(LostRack, TwoWitnessesInThePrimarysRackReleaseNothing) {
+  SharedDisks::Racks racks = *cluster.shared_disks.racks;
+  for (auto& [host, rack] : racks) rack = "r0";
+  cluster.share_disks({.racks = std::make_shared<SharedDisks::Racks>(racks)});
+  expect_holding("outside the rack");
+}
+
 TEST_P(LostRack, AWitnessAtHomeLeavesOnceAnotherRackHasRoom) {
   leave_one_witness_outside();
   set_room_in("r2", true);
