@@ -29,14 +29,17 @@ A wrong guess costs a worker its naps, and its unseen progress at a failover. A 
 
 ## Numbers
 
-`tests/posix/spin-speed`: one client, a request every 2 ms, and three threads that hand each on. Two runs on twelve cores of a machine that was otherwise busy.
+`tests/posix/spin-speed`: one client, a request every 2 ms, and three threads that hand each on. Three runs in turn on twelve cores. Compilers kept the machine's other cores and its memory busy, so the runs differ by more than the ways do.
 
 | The threads | Median, ms | Epochs in an idle second | Idle guest's share of a core |
 |---|--:|--:|--:|
-| Block | 0.82, 0.68 | 0, 0 | 0% |
-| `pause`, and count | 0.89, 0.79 | 0, 0 | 18% |
-| Load | 0.84, 0.76 | 0, 0 | 13% |
-| Load, and count | 1.20, 1.18 | 41, 42 | 100% |
-| Read the clock | 0.85, 0.74 | 1, 1 | 12% |
-| Poll | 1.53, 0.69 | 0, 0 | 4% |
-| `sched_yield` | 0.66, 0.70 | 0, 0 | 3% |
+| Block | 0.98, 1.23, 1.65 | 0 | 0% |
+| `pause`, and count | 0.95, 1.66, 1.29 | 0 | 15 to 19% |
+| Load | 0.89, 1.56, 0.95 | 0 | 11 to 14% |
+| Load, and count | 1.31, 1.85, 1.86 | 41 | 100% |
+| Read the clock | 0.99, 1.19, 1.28 | 1 | 13% |
+| Poll | 0.90, 2.79, 1.85 | 0 | 4 to 6% |
+| `sched_yield` | 0.96, 1.78, 1.08 | 0 | 3% |
+
+Two runs of the first version, in a quieter minute, gave 0.82 and 0.68 for blocking, and 0.66 to 0.89 for the others, but for 1.19 when it counts and one 1.53 for polling.
+Why the loop on the clock closes an epoch a second was not traced.

@@ -115,6 +115,7 @@ def test_a_new_limit_needs_no_restart(scope, cluster, binaries, tmp_path):
             wait_for("the next second", lambda: time.time() > since + 0.05)
         expect(cluster, 0, "signal", "app", "HUP")
         wait_for("its word", lambda: expect(cluster, 0, "logs", "app", "-n1") == f"the limit is {limit}\n")
+    assert desk.client.ask("BUY 10 7") == "NO over the limit"  # so the last line cannot be undone
     expect(cluster, 0, "switchover", "app")
     assert desk.client.ask("BUY 10 7") == "NO over the limit"
     moment = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(since))
