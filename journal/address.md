@@ -45,7 +45,7 @@ A client's connection ended at a gateway, and died with that machine. Now a work
 | Address, reading on a release or after one tick | 12, 36; 2.3, 1.5 | 67, 89; 2.2, 1.8 |
 | The same, after four ticks | 10, 15; 2.4, 1.9 | 97, 129; 2.1, 1.8 |
 
-Reading at once makes many small epochs, so it takes up to twice the CPU. Twenty guests on a quiet machine may well choose otherwise.
+Reading at once makes many small epochs, so it takes up to twice the CPU. Twenty guests on a quiet machine [chose otherwise](rhythm.md).
 
 `tests/system/soak 120 --address --seed 7 --clusters 2` lost no connection and broke no promise. Its clients each have one request out.
 
