@@ -16,8 +16,7 @@ void Address::read(Time now) {
   now_ = now;
   const Record& record = copy_.node().record();
   const Primary* primary = copy_.primary();
-  const bool awaits_restart =
-      record.primary.id == copy_.node().self().id && record.term <= term_ + 1 && record.halted.empty();
+  const bool awaits_restart = record.primary.id == copy_.node().self().id && record.term <= term_ + 1;
   if (primary == nullptr && !awaits_restart) stop();
   if (primary != nullptr && !primary->stopping() && !is_attached_) lead();
   if (!service_) return;
