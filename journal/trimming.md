@@ -26,6 +26,11 @@ An answer is output like any reply, so a follower never sees bytes that a failov
 
 `Contents::read` ends the guest if any path that was overlooked asks for freed bytes. A restart's stream has version 2 if a file is trimmed, since a program of 0.5.0 would load the freed part as a hole of zeros.
 
+## Half an hour
+
+`tests/ops/desk-day` ran `examples/desk.cpp` in 256 MiB, at 25,000 orders a second for 30 minutes, through 52 kills of its primary's host. The followed journal's 1.9 GB were the 45 million confirmed orders, byte for byte, and the heap stayed at 11 MiB.
+No datagram came out of order, but 6% did not come. The cluster, the client and a receiver in Python shared two cores with compilers and other tests, so the receiver's socket is the likely cause; that was not measured. In 40 s on twelve cores, 50 of a million were missing after three failovers.
+
 ## Copying a file in
 
 An event has at most 64 KiB, so an upload is staged under a random id, and takes its name with the last piece. Each piece may come twice. The command therefore sends it again after any failure, and a failover needs nothing more.
