@@ -59,7 +59,7 @@ I expected the timer to be the whole gap. A capture of a kill in a burst shows o
 
 The silent deaths fall into two groups, at about 380 and 700 ms. I take the second for takeovers that end after the clients' first timeout, whose next comes 400 ms later. That was not traced. Nothing that a successor says can hasten it, so only quicker detection would help.
 
-Six silent deaths at once passed in one try. In the next there was no takeover in 60 s, while the six stayed down. They may have been three of some workload's five notaries, which the benchmark does not avoid. That was not traced either.
+Six silent deaths at once passed in one try. In the next there was no takeover in 60 s, while the six stayed down. They may have been three of some workload's five notaries, which the benchmark now avoids. That was not traced either.
 
 ## Large messages
 

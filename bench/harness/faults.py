@@ -57,11 +57,18 @@ class Terms:
 
 
 def choose_hosts(status: Status, order: Sequence[str], count: int) -> list[str]:
-    """The hosts of the first `count` primaries that can fail together and cost no workload two copies."""
+    """The hosts of the first `count` primaries that can fail together and cost no workload two copies,
+    or its quorum of notaries."""
+
+    def survives(row: Json, lost: Sequence[str]) -> bool:
+        notaries = row.get("notaries", [])
+        has_quorum = 2 * sum(each in lost for each in notaries) < max(len(notaries), 1)
+        return has_quorum and sum(row[role] in lost for role in ROLES) <= 1
+
     hosts: list[str] = []
     for name in order:
         wider = [*hosts, status[name]["primary"]]
-        if all(sum(row[role] in wider for role in ROLES) <= 1 for row in status.values()):
+        if all(survives(row, wider) for row in status.values()):
             hosts = list(dict.fromkeys(wider))
         if sum(row["primary"] in hosts for row in status.values()) >= count:
             return hosts

@@ -26,6 +26,12 @@ def test_faults_spare_each_workload_two_of_its_copies():
         faults.choose_hosts(status, list(status), 4)
 
 
+def test_faults_spare_each_workload_a_quorum_of_notaries():
+    status = ring(8)
+    status["w0"]["notaries"] = ["h0", "h1", "h2", "h4", "s"]
+    assert faults.choose_hosts(status, list(status), 3) == ["h0", "h2", "h5"]
+
+
 def at(primary, term, cause="a switchover was asked for"):
     return {"w": {"primary": primary, "term": term, "last_failover": {"cause": cause}}}
 
