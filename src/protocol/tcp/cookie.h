@@ -30,7 +30,7 @@ CCR_GATE_FUNCTION __u64 sip_hash(const struct CookieKey* key, const __u32* four_
                 key->words[0] ^ 0x6c7967656e657261, key->words[1] ^ 0x7465646279746573};
   const __u64 blocks[3] = {(__u64)four_words[1] << 32 | four_words[0],
                            (__u64)four_words[3] << 32 | four_words[2], (__u64)20 << 56 | fifth};
-  for (int i = 0; i < 3; ++i) {
+  for (int i = 0; i < 3; ++i) {  // NOLINT(modernize-loop-convert): it is C
     v[3] ^= blocks[i];
     sip_rounds(v, 2);
     v[0] ^= blocks[i];
