@@ -134,6 +134,7 @@ TEST_F(LittleRoom, NeighboursShareIt) {
   size_.set(3 * 8 * kMiB + 128 * kMiB);
   for (int left = 3; left > 0; --left) ASSERT_OK(add(8).fill());
   std::vector<std::future<Result<>>> runs;
+  runs.reserve(workloads_.size());
   for (Workload& workload : workloads_)
     runs.push_back(std::async([&] { return workload.run(80).and_then([&] { return workload.check(); }); }));
   for (auto& run : runs) ASSERT_OK(run.get());
