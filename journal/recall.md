@@ -53,11 +53,13 @@ With a light load, the clients of Debian's servers wait 71 to 121 ms for a kill,
 | 8, silent | 12 | 698 | 738 | 450 |
 | 20, six kills at once | 6 | 808 | 1,131 for a bystander | |
 
+Two later runs had that rhythm, on twelve cores of a busy machine. Sixteen kills among 4 guests gave a median of 274 ms and 418 at worst. Twenty silent deaths among 7 guests at half the rate gave 689 and 832.
+
 A new connection waits 1,030 ms, for its second SYN.
 
 I expected the timer to be the whole gap. A capture of a kill in a burst shows otherwise. The successor spoke at 68 ms, and all 200 clients were resending by 90. Five of them timed out in the whole run. But 20,000 requests then wait for one thread, so a commit takes 45 to 60 ms, and a client needs three or four to get its congestion window back. The narrow window below takes one or two of those.
 
-The silent deaths fall into two groups, at about 380 and 700 ms. I take the second for takeovers that end after the clients' first timeout, whose next comes 400 ms later. That was not traced. Nothing that a successor says can hasten it, so only quicker detection would help.
+The silent deaths fall into two groups, at about 380 and 700 ms. I take the second for takeovers that end after the clients' first timeout, whose next comes 400 ms later. Those were not traced, but a light run was: the standby waited 114 ms, and the pause was 260. On a virtual machine that loses CPU time it waits 200 ms, which is the clients' timer. Nothing that a successor says can hasten it, so only quicker detection would help.
 
 Six silent deaths at once passed in one try. In the next there was no takeover in 60 s, while the six stayed down. They may have been three of some workload's five notaries, which the benchmark now avoids. That was not traced either.
 
