@@ -14,7 +14,7 @@ from fault_run.clients import PATIENCE_SECONDS
 from fault_run.trial import PRIMARY
 from harness.control import ROLES, Workload
 from harness.network import Segment, ip_of
-from harness.processes import program, run
+from harness.processes import Process, program, run
 from harness.scope import Failure, wait_for
 from harness.usage import children
 
@@ -292,3 +292,19 @@ def test_an_address_is_one_workloads_and_its_ports_are_its_own(cluster, tmp_path
     ccr(cluster, "backup", "app", tmp_path / "backup")
     ccr(cluster, "create", "copy", "--port", PORT, "--from", tmp_path / "backup")
     assert cluster.status()["copy"]["address"] is None and cluster.status()["app"]["address"] == ADDRESS
+
+
+def test_a_copy_starts_from_an_image_that_is_later_than_a_connection(cluster, tmp_path):
+    """Bug 2701. The log then changes a connection of which a base's description says nothing."""
+    create(cluster, "ccr-kv")
+    connection, vault = connect(cluster), tmp_path / "vault"
+    assert ask(connection, "INCR n") == ":1"
+    ccr(cluster, "resize", "app", "--memory", "128MiB")  # which fills new witnesses
+    archive = cluster.control.command("archive", "app", "--to", vault)
+    archiver = Process(cluster.scope, "archiver", archive, tmp_path)
+    archiver.wait_for_output("stored a base")
+    assert ask(connection, "INCR n") == ":2"
+    archiver.kill()
+    run([*archive, "--hand-over"])
+    ccr(cluster, "create", "copy", "--address", Segment.address(1), "--port", PORT, "--from", vault / "app")
+    assert ask(connect(cluster, Segment.address(1)), "INCR n") == ":3"
