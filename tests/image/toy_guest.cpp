@@ -42,7 +42,8 @@ protocol::Entry entry_after(const protocol::Position& previous,
   write(delta);
   Bytes encoded;
   must(codec::Encoder().encode({raw.data(), delta.size()}, UINT32_MAX, codec::Effort::kLight, encoded,
-                               codec::Checks::kSent, codec::Form::kSplit));
+                               codec::Checks::kSent,
+                               previous.index % 2 == 0 ? codec::Form::kFlat : codec::Form::kSplit));
   return protocol::Entry::after(previous, 1, true, encoded, {});
 }
 
