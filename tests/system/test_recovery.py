@@ -51,8 +51,9 @@ def test_a_full_disk_costs_no_log_and_a_log_may_be_longer_than_the_room(start_cl
     """Bugs 603 and 604."""
 
     def write(store):
-        for seed in range(120):
-            assert store.ask(b"SET", b"ballast", random.Random(seed).randbytes(1 << 20)) == "+OK"
+        for seed in range(120):  # no merge makes 24 MiB of values fit in 18
+            key = b"ballast%d" % (seed % 24)
+            assert store.ask(b"SET", key, random.Random(seed).randbytes(1 << 20)) == "+OK"
 
     cluster, store = leave_only_a_stopgap_log(start_cluster, write, disks=True, log_limit=None)
     assert sum(path.stat().st_size for path in stopgap_files(cluster, STANDBY)) > 120 << 20
