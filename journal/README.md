@@ -67,6 +67,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [bytes](bytes.md): What a byte costs between the guest and its replicas. **Replaced in part:** patches on a link with room, by [lines](lines.md)
 - [cheaper-bytes](cheaper-bytes.md): A faster cipher, and what else the hosts spend in a burst. **Replaced in part:** TLS's records, by [records](records.md)
 - [split-lines](split-lines.md): Full lines apart from partial ones, and text as edits
+- [rack-bytes](rack-bytes.md): What a rack writes to its disks
 - [cost-of-a-line](cost-of-a-line.md): Where a line's time goes from store to standby, and why dense guests miss their target
 
 ## Slow or dead

@@ -22,9 +22,21 @@ None of these has been shown to lose a reply or to give a wrong one. Each goes o
 | Six silent deaths at once, and no takeover in 60 s while they stayed down | Once, in `bench/rack --burst --in-bursts --fault silent:6` | Three of a workload's five notaries were among them, in a cluster of one rack |
 | After an outage, one client holds an address's whole guest for 11 s, and for over 100 s with 1% loss and repeated faults | [The address's test](address-tested.md) | Its retransmission timer has backed off. An ICMP error as in RFC 6069 might undo that. `ccr status` does not name the wait |
 | With 1% loss, a client that sends 100 kB messages waits up to 3.7 s in a failover at an address | [Recall](recall.md) | Its own TCP's timers |
+| A recovery that takes stopgap logs for over 30 s is joined by the unaided one, and either may fail with "does not fit the copy's log" | `recover --force`, 120 MiB of log, 18 MiB free | Nothing is lost. Let one extension of a witness run at a time |
+| A backup that is cut off for room says only "the peer closed the connection" | Heavy writes, a disk of twice the image | The host's log has the cause. Send it to the command, and likewise for `create --from` |
+| Stretches of replies at 120 to 200 ms | ccr-kv with an address, 60 kB values, a disk of 230 MB, a crowded machine | Not traced; probably merges that slow the guest |
+| etcd takes 2.5 cores through a power cut | 420 hosts as processes, with 120 workloads | Gateways read all records again after any failure of etcd |
+| A standby that freezes in a burst costs 400 to 540 ms | A crowded machine | Its excuse in a surge |
+| All twenty servers wait 0.9 s in one burst of twelve | [Separate machines](where-the-time-goes.md#after-the-first-speed-work), with 1.4 cores stolen from the standby | Each sent the standby a fifth of its usual peak meanwhile, so its share of the link may have fallen too far |
+| 6% of a server's datagrams never arrive | Half an hour of `tests/ops/desk-day`, on two crowded cores | The receiver. On twelve cores 50 in a million were lost |
 
 ## Found by reading
 
+- `ccr cp --follow` and `ccr archive` end if they start during an outage, so their service must restart them.
+- `create --from` an archive decodes every reply, to skip the connections' changes (bug 2701). That has not been timed.
+- Restores can pass a host's `--memory`, since logs' tails and witnesses' reads are not booked.
+- An old copy still blocks its successor on a file system that fits only one image.
+- `set --port` refuses a workload with an address.
 - A workload with `--survive rack` whose second witness is at home says `protected`, though the death of the one outside holds its replies for a fill.
 - Workloads behind gateways lack [split lines](split-lines.md), since a host of 0.5.0 may be their replica.
 - A host that `recover --hosts --force` left out no longer exposes a rollback when it returns.

@@ -465,7 +465,7 @@ Each of these has a page, which says how far it is fixed:
 - [728](bug-728-own-log-fills-every-disk.md): ccr's own logs fill every disk
 - [729](bug-729-standby-takes-the-spare-from-a-restore.md): a new standby took the only host for a restore
 - [730](bug-730-full-of-merged-log-never-reopens.md): a witness that is full of merged log never opens again
-- [731](bug-731-handshakes-keep-etcd-down.md): TLS handshakes kept etcd down after an overload had ended
+- [731](bug-731-handshakes-keep-etcd-down.md): TLS handshakes kept etcd down after an overload had ended (open)
 - [732](bug-732-slow-backup-fills-the-disk.md): a slow backup fills the disk
 - [733](bug-733-large-sectors.md): `doctor` passed a disk on which no witness can be kept
 - [734](bug-734-openssl-settings.md): a hardened `openssl.cnf` broke links, or aborted ccr
@@ -573,5 +573,7 @@ Each of these has a page, which says how far it is fixed:
 - [1902](bug-1902-a-closed-address-takes-input.md): an address acknowledged input for two minutes after the guest's close
 - [1903](bug-1903-a-probe-passes-for-a-syn-cookie.md): one lost ACK broke a dial to a listener with SYN cookies
 - [2601](bug-2601-early-merge-releases-a-fills-entries.md): a merge made a fill's entries pass for released
+- [2602](bug-2602-restore-waits-for-the-dead-standby.md): a restored workload waits for its dead standby (open)
+- [2701](bug-2701-archive-of-an-address-does-not-restore.md): the archive of a workload with an address did not restore
 - [6101](bug-6101-new-standby-misses-its-swap.md): a standby that had just joined took a second to take over
 - [6102](bug-6102-frozen-disk-delays-restores.md): one host's frozen disk delayed other workloads' repairs by half a minute

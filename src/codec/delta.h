@@ -29,7 +29,7 @@ enum class Form : uint8_t {
   kPaged,   // all that a host of 0.4.0 can read
   kPacked,  // pages of records may also go as packed fields
   kFlat,    // and records of lines go as they are, and not as patches
-  kSplit,   // and with no effort, as in split_lines.h, which a host of 0.5.0 cannot read
+  kSplit,   // and lines go as in split_lines.h, which a host of 0.5.0 cannot read
 };
 
 // By its text, which is all that a replica tells its primary.

@@ -30,7 +30,7 @@ def test_heap_use_is_shown_also_after_a_switchover(scope, cluster, binaries):
     table = run(cluster.control.command("status"))
     remarks = r"(?: +.*\n)*"  # a slow switchover leaves some on its wait
     warning = r" +the heap is nearly full, with 56\S* of 64\S* in use"
-    assert re.search(rf"HEAP\n.* 88%\n{remarks}{warning}", table), table
+    assert re.search(rf"HEAP +SURVIVES\n.* 88% +\S+\n{remarks}{warning}", table), table
     page = fetch(metrics_address(cluster, now["primary"]), "/metrics")[1]
     used, capacity = (
         float(re.search(rf"ccr_primary_heap_{name}_bytes{{.*}} (\S+)", page)[1])

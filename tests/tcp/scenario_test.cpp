@@ -182,6 +182,7 @@ TEST_F(Scenario, SoDoesOneWithALargeFlightBeforeItsLastSegmentIsRecalled) {
   world.records = true;
   world.run_for(150ms);
   std::vector<int> windows;
+  windows.reserve(world.said.size());
   for (const Segment& segment : world.said) windows.push_back(segment.header.window);
   EXPECT_FALSE(std::ranges::search(windows, std::array{0, 1}).empty());
   EXPECT_GT(windows.back(), 1000);
