@@ -108,6 +108,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [gateway-watch](gateway-watch.md): How a gateway finds the primary
 - [stray-etcd](stray-etcd.md): An etcd that answers, and is no use
 - [reading-events](reading-events.md): Reading one workload's events
+- [host-lists](host-lists.md): What a large fleet reads from etcd
 
 ## Guests, clients and operators
 

@@ -417,7 +417,10 @@ def test_a_primary_with_a_damaged_program_still_gets_a_standby(cluster):
     cluster.repair()
     store.count()
     store.wait_until_protected()
-    assert stored_program(cluster, PRIMARY).read_bytes() == program(cluster.binaries, "ccr-kv").read_bytes()
+    sound = program(cluster.binaries, "ccr-kv").read_bytes()
+    assert stored_program(cluster, STANDBY).read_bytes() == sound
+    # The primary sends its program from memory, and leaves its own file to the scrub.
+    wait_for("a mended file", lambda: stored_program(cluster, PRIMARY).read_bytes() == sound, PATIENCE)
 
 
 def test_a_restore_waits_for_a_sound_program_on_any_host(cluster):
