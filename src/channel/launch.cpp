@@ -15,6 +15,7 @@
 #include <mutex>
 #include <shared_mutex>
 
+#include "base/file.h"
 #include "base/shortage.h"
 #include "channel/confinement.h"
 #include "channel/supervisor.h"
@@ -27,12 +28,13 @@ int plain_clone(int (*function)(void*), void* stack_top, int flags, void* argume
 namespace {
 
 constexpr const char* kEnvironment[] = {"TZ=:", nullptr};  // or libc would open a time zone
+constexpr int kProgramFd = kFilesFd + 1;                   // until the exec
 
 // All that the child needs before its exec.
 struct Plan {
   const char* program;
   char* const* argv;
-  int descriptors[kFilesFd + 1];  // for each of its numbers, one above them all, or -1
+  int descriptors[kProgramFd + 1];  // for each of its numbers, one above them all, or -1
   rlimit stack_limit;
   sock_fprog filter;
   sock_fprog supervised;
@@ -82,15 +84,17 @@ rlimit stack_limit() {
       ::syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER,
                 SECCOMP_FILTER_FLAG_SPEC_ALLOW | SECCOMP_FILTER_FLAG_NEW_LISTENER, &plan.supervised));
   if ((plan.listener < 0 && errno != EBUSY) ||
-      ::syscall(SYS_close_range, 0, kFilesFd, CLOSE_RANGE_UNSHARE) != 0)
+      ::syscall(SYS_close_range, 0, kProgramFd, CLOSE_RANGE_UNSHARE) != 0)
     return;
-  for (int number = 0; number <= kFilesFd; ++number) {
-    if (plan.descriptors[number] >= 0 && ::syscall(SYS_dup2, plan.descriptors[number], number) < 0) return;
+  for (int number = 0; number <= kProgramFd; ++number) {
+    const int flags = number == kProgramFd ? O_CLOEXEC : 0;
+    if (plan.descriptors[number] >= 0 && ::syscall(SYS_dup3, plan.descriptors[number], number, flags) < 0)
+      return;
   }
   static constexpr uint64_t kDefaultAction[4] = {}, kNoSignals = 0;
   for (int signal = 1; signal < NSIG; ++signal)
     ::syscall(SYS_rt_sigaction, signal, kDefaultAction, nullptr, sizeof kNoSignals);
-  if (::syscall(SYS_close_range, kFilesFd + 1, ~0U, 0) == 0 &&
+  if (::syscall(SYS_close_range, kProgramFd + 1, ~0U, 0) == 0 &&
       ::syscall(SYS_open, "/dev/null", O_RDONLY) == STDIN_FILENO &&
       ::syscall(SYS_rt_sigprocmask, SIG_SETMASK, &kNoSignals, nullptr, sizeof kNoSignals) == 0 &&
       ::syscall(SYS_setrlimit, RLIMIT_STACK, &plan.stack_limit) == 0 &&
@@ -138,10 +142,17 @@ Result<int> launch(const Path& program, const std::vector<std::string>& argument
                    std::initializer_list<int> descriptors) {
   CCR_CHECK(descriptors.size() == kFilesFd);
   const std::vector<char*> argv = CCR_TRY(argument_vector(arguments));
-  Plan plan{program.c_str(), argv.data(), {-1}, stack_limit(), outer_filter(), supervised_filter()};
+  // Without the host's capabilities, the child may not follow a link in the host's /proc/PID/fd.
+  const bool is_in_memory = program.string().starts_with("/proc/");
+  const Fd opened = is_in_memory ? CCR_TRY(open_file(program, O_PATH)) : Fd();
+  const std::string path = is_in_memory ? fmt::format("/proc/self/fd/{}", kProgramFd) : program.string();
+  std::vector<int> given(descriptors);
+  given.push_back(opened.get());
+
+  Plan plan{path.c_str(), argv.data(), {-1}, stack_limit(), outer_filter(), supervised_filter()};
   std::vector<Fd> copies;
-  for (const int fd : descriptors) {
-    const Fd& copy = copies.emplace_back(fd < 0 ? -1 : ::fcntl(fd, F_DUPFD_CLOEXEC, kFilesFd + 1));
+  for (const int fd : given) {
+    const Fd& copy = copies.emplace_back(fd < 0 ? -1 : ::fcntl(fd, F_DUPFD_CLOEXEC, kProgramFd + 1));
     if (fd >= 0 && !copy) return noted(fail_errno("make the guest's descriptors"));
     plan.descriptors[copies.size()] = copy.get();
   }
