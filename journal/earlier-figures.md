@@ -387,3 +387,57 @@ And guests are created three at a time: with twenty at once, its standby refused
 
 Three turns of each were planned, and time ran out in the third. The first burst of 0.4.0 was stopped by a limit of 35 s, while its copies were being compared; creating the guests had taken 19 s.
 The hypervisor took 0.3 to 0.4 cores in 0.4.0's turns, and 0.1 to 0.2 in e87ddb3's. The same commit's steady p99 was 16 to 19 ms on another machine, against 75 here.
+
+## The rack of 0.5.0, beside 0.4.0
+
+These runs lack two later changes: [packed words](packed-words.md), and the [excuse for a late witness](contention.md) that is meant to end the marked runs.
+
+Times are in ms. A p99 is the worst server's, from order to reply. The versions ran three times in turn on a quiet machine, and each cell has all three runs.
+`--guests 20 --burst`, `--guests 20` and `--guests 4` are of 0d17f88. **The other rows, the long runs and the account predate [packed words](packed-words.md),** and had a shorter tick.
+
+| `bench/rack` with | 0.4.0 | 0.5.0 | Ratio in each pair | Target |
+|---|---|---|---|---|
+| `--guests 20 --burst` | 227, 240, 195 | **164, 158, 125** | 0.72, 0.66, 0.64 | Missed: 0.5, and then 1.5 times the floor |
+| `--guests 20 --burst --floor` | | 38, 59, 37 | | |
+| `--guests 20` | 21, 18, 16 | **23, 23, 23** | 1.11, 1.28, 1.40 | Missed: 0.6 |
+| `--guests 10` | 6.6, 7.7, 7.4 | **10.6, 9.3**, 10.0† | 1.61, 1.22, † | Missed: 2.9 ms |
+| `--guests 4` | 2.6, 2.9, 2.8 | **3.2, 4.4, 2.9** | 1.22, 1.51, 1.06 | Missed: 1.5 ms |
+| `--guests 4 --burst` | 7.4, 5.1, 7.7 | **4.0, 5.4, 6.3** | 0.54, 1.06, 0.81 | Missed: 3.7 ms |
+| `--guests 4 --epoch fixed:25ms` | | 29, in one run | | |
+| `--guests 1 --witness-dir tmpfs` | 0.38, 0.37, 0.32 | **0.43, 0.32, 0.38** | 1.11, 0.87, 1.20 | Missed: 0.65 |
+| A kill in a burst: the pause | 101, 92, 96 | **105, 91, 86** | 1.04, 0.99, 0.90 | Met: no worse |
+
+† A workload was `unprotected` for 0.15 to 1% of this run, so it does not count. Where logs were kept, a witness had been late and had stepped aside.
+
+Twenty steady guests send their standby 1.0 Gbit/s, against 2.2 with 0.4.0.
+
+**At the benchmark's own size and length, that earlier build was slower than 0.4.0.** With 1 GiB for 60 s, `--guests 20 --burst` gave 414† and 541†, and 0.4.0 gave 315 between them. Forty logs outrun the one disk, so the primaries must spend CPU on compression.
+
+`bench/account --guests 20 --burst` shows who takes the CPU, in µs a request. A burst can afford 16 in all.
+
+| | Client | Gateway | Guest | Primary | Witnesses | Standby | Upkeep |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| The half second with a burst | 7.6 | 4.2 | 4.5 | 2.9 | 2.2 | 1.1 | 1.0 |
+| Steady | 16.6 | 11.8 | 6.2 | 6.6 | 5.4 | 2.0 | 1.5 |
+
+These were measured only on 0.4.0:
+
+| Setting | Figure | Median (range) |
+|---|---|---|
+| `--guests 20 --burst --epoch fixed:25ms` | p99 | 215 (205–221) |
+| `--guests 20 --epoch fixed:25ms` | p99 | 36 (34–36) |
+| `--guests 20 --floor` | p99 | 1.3 (1.2–1.6) |
+| `--guests 4 --witness-dir tmpfs` | p99 | 0.70 (0.59–0.71) |
+| `--guests 4 --fault kill --tries 3`; `--fault freeze` | Longest pause | 72 (71–77); 234 (229–235) |
+
+Their method:
+
+| | |
+|---|---|
+| Machines | Virtual: 32 AMD EPYC vCPUs (family 25), Linux 6.18, one disk with one queue. |
+| Versions | 9460a18 in turn with 0d17f88 or c45bb88, each with its own `bench/rack`, both under 9460a18's `ccr-load`. The long runs also compress for a slow disk in surges, as 0.5.0 does. The table of 0.4.0 alone is of 0cf494e, and its pauses of 9460a18. |
+| Command | [`bench/rack`](../docs/benchmarks.md) `--load-bin DIR --resident 256MiB --warm-up 2 --seconds 6 --seed N`, for seeds 1 to 3, as root. The long runs have its default size and times. |
+| Stolen CPU, in % | Under 1 in the short runs. In the long ones, 8 and 4 for 0.5.0, and 5 for 0.4.0. |
+| Load | 25,000 requests a second for each matcher. A burst is four times that for 200 ms. With twenty, the client itself sends late, and that counts as latency. |
+| A kill in a burst | `--guests 10 --fault kill --load-arg='--burst-at=0.95 --burst-at=2.95'` |
+| Checks | Every answer of every rack was right, and its copies were equal. But for the marked runs, without faults each workload stayed `protected`: by its primary's count in 0.5.0, and by samples in 0.4.0. |

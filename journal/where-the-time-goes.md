@@ -65,3 +65,43 @@ That flag was my mistake. I took it from the earlier rack, and it is a tenth of 
 
 So the address began two to four times worse than gateways. With three guests it had looked better. Reading each request as it comes costs 28 µs of a host's time, and forty logs at 500 epochs a second overload the one disk.
 Here the machine is busy, so each request must cost less. On separate machines they mostly wait for the network.
+
+## After the first speed work
+
+### On one machine
+
+400d2d96 by address, with [its rhythm](rhythm.md) and [split lines](split-lines.md): two runs of a minute with bursts and 1 GiB, on 32 EPYC cores. [Performance](../docs/performance.md) has the other rows.
+
+| Phase | The good run: typical | Its slowest 1% | The bad run: typical | Its slowest 1% |
+|---|---|---|---|---|
+| **Order to reply** | 9.0 / 9.1 / 9.1 | **112 / 122 / 139** | 13 / 13 / 13 | **942 / 1,540 / 1,851** |
+| Read to release | 4.6 | 66 / 82 / 98 | 5.6 | 107 / 148 / 180 |
+| Read to entry | 2.3 | 57 / 61 / 90 | 2.8 | 74 / 82 / 98 |
+| Entry to release | 2.0 | 21 / 21 / 23 | 2.6 | 27 / 33 / 45 |
+| The home witness's answer, last for 53 and 65% | 1.7 | 14 / 18 / 18 | 2.0 | 25 / 33 / 45 |
+| The far witness's, last for 41 and 29% | 1.8 | 16 / 18 / 21 | 2.3 | 23 / 29 / 33 |
+| The standby's, last for 6 and 7% | 0.5 | 10 / 12 / 13 | 0.6 | 9 / 12 / 14 |
+
+The limit is no replication, whose worst server has 53 in a short run with one burst. The good run is 2.6 times that. It kept 24 of the 32 cores busy on average: 10.8 for hosts, 9.2 for the client, 3.2 for guests and 1.1 for the standby.
+
+**What stands in the way.** In a burst, input waits for its guest three times as long as for the replicas, and the guests wait for cores. The client, the sockets and the guest take [17.6 µs a request](rhythm.md), where the machine has 14.5. The servers are close together, so no tail is to be spread: each request must cost less, above all in the kernel's TCP.
+Half of a typical reply's time is outside the primary's stages, mostly in its socket, until the next read.
+
+The bad run is not traced. The stages are medians over the run's samples, so they hide a stall of a few seconds. Workloads were `holding` for part of it, and 59e814cd also had one bad minute of two, so I suspect the one disk.
+
+### On separate machines
+
+91c30df4 ran on a fresh set of the same size, through gateways, with `--uplink 25Gbit`. This set was far noisier, so it cannot be compared with the first: up to 1.9 of a primary's 4 cores were stolen, 2.2 of a gateway's 8, and 1.4 of the standby's. Every answer was right, and no connection was lost.
+
+| A minute with bursts | Typical | Slowest 1% |
+|---|---|---|
+| **Order to reply** | 17 / 30 / 65 | **737 / 934 / 1,311** |
+| **The limit** (half / last) | 10 / 21 | 37 / 116 |
+| Primary's read to entry | 1.4 / 2.3 / 15 | 12 / 74 / 393 |
+| Entry to release | 5.1 / 11 / 12 | 21 / 53 / 82 |
+| Longest wait in a typical burst | | 64 / 108 / 153 |
+
+- **One burst of twelve made the p99.** In it all twenty servers waited 0.93 s or more, while no bare round trip took over 250 ms. The workload that I looked at sent the standby under 3 MB/s meanwhile, a fifth of what it can. Its guest was held back, and its input waited for that. I suspect that the shares of the link fell too far after a short stall.
+- **The run fails its check of `protected`:** the median workload was so for 96% of it, mostly for a link that "is full, or that host stalls". Two primaries changed hosts; the one whose log I read was a switchover.
+- **At 120,000 requests a second** the median workload answered 91,000, and the standby's machine took in 2.1 Gbit/s. The first set gave out there too, so my flag may have been at the tunnels' own limit.
+- A primary's host that was killed in a burst cost its clients 359 ms. The standby's cost a median of 193 and at worst 979, against a target of 100.
