@@ -180,6 +180,9 @@ def test_a_dropped_witness_stays_though_it_is_in_the_way(start_cluster):
     store = Counter(cluster)
     store.ask(b"SET", b"ballast", random.Random(2).randbytes(8 << 20))
     drop_the_far_witness(store)
+    # An old copy does not count against its successor, so only a smaller limit keeps that out.
+    host = cluster.processes[WITNESS]
+    host.command[host.command.index("--disk=20MiB")] = "--disk=1MiB"
     cluster.repair()
     store.wait_for("the obstacle", lambda row: re.search(f"{WITNESS}[^;]*: its disk is full", row["reason"]))
     store.count()
