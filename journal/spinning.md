@@ -27,6 +27,26 @@ The layer therefore restarts such an epoch's age at each turn. It still ends at 
 
 A wrong guess costs a worker its naps, and its unseen progress at a failover. A thread that spins within a request keeps it, unless it has been seen to spin without one, since a hang must still be undone.
 
+## Work that looked like a spin
+
+A million map updates, each with a timestamp, took 0.10 s on Linux and 2.1 to 4.3 s in a guest: the readings of the clock accounted for each turn, so the guest napped for 250 µs after every 15.
+Now a turn that writes to new memory is work, whatever its calls, and a spin that is known only by the clock gets no naps. That took 0.37 s. Such a spinner keeps its core busy when idle, as on Linux, and still closes no epochs.
+
+## A crash behind a queue
+
+A request lasted until the threads that it woke waited again, and nothing wakes a spinner. So with `good\nbad\n` in one read, the answer to the first ended the epoch, with the second in the queue.
+The crash then came back after each restart, on the timer, and halted the workload. Only a forced restart went on, without the program's memory. Threads that block would have cost that one client its connection.
+
+Now the end of a request is a loose end until each spinner, and each thread that one wakes, has been seen to wait. Stages hand work on, so that is repeated once for each spinner, up to four.
+
+| Tried | Result |
+|---|---|
+| Give spinners the request | Not built. Each event would wait for their turns, where an epoch is enough |
+| As many rounds as spinners | 5 of 540 runs escaped, on crowded cores. A turn that ends before the thread has got anywhere shows the same registers, and passes for a wait |
+| **One more round** | None of 600 escaped |
+
+After 256 turns the epoch ends all the same, and those that still work are passed over for 10 s, so a spinner with long jobs of its own delays replies by 15 ms once in that time. Turns are counted, and not time, so that a busy host does not end the wait.
+
 ## Numbers
 
 `tests/posix/spin-speed`: one client, a request every 2 ms, and three threads that hand each on. Three runs in turn on twelve cores. Compilers kept the machine's other cores and its memory busy, so the runs differ by more than the ways do.
@@ -42,4 +62,4 @@ A wrong guess costs a worker its naps, and its unseen progress at a failover. A 
 | `sched_yield` | 0.96, 1.78, 1.08 | 0 | 3% |
 
 Two runs of the first version, in a quieter minute, gave 0.82 and 0.68 for blocking, and 0.66 to 0.89 for the others, but for 1.19 when it counts and one 1.53 for polling.
-Why the loop on the clock closes an epoch a second was not traced.
+Those are from before the two changes above. Why the loop on the clock closes an epoch a second was not traced.

@@ -1,6 +1,8 @@
 // Servers whose threads wait by spinning. tests/posix/spin-speed times them.
 #include <gmock/gmock.h>
 
+#include <fstream>
+
 #include "tests/posix/server_host.h"
 
 namespace ccr::testing {
@@ -40,6 +42,24 @@ TEST_P(Spinning, AnIdleServerClosesNoEpochsAndLosesNothing) {
   exchange_lines(1);
 }
 
+// Had the answer to the first line ended the epoch, the second would crash each successor, and halt it.
+TEST_P(Spinning, ACrashInALaterStageIsUndoneWithItsRequest) {
+  exchange_lines(20);
+  await_turns_with_no_epoch();
+  host_.close_epoch();
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    host_.tell("\nx\n");
+    const channel::Crash crash = host_.run_until_crash();
+    EXPECT_EQ(crash.event, EventKind::kData);
+    EXPECT_EQ(crash.connection, ServerHost::kClient);
+    host_.run_until([&] { return host_.guest().stopped(); });
+    ASSERT_TRUE(host_.guest().roll_back());
+    ASSERT_EQ(host_.received[ServerHost::kClient], "");
+    host_.restart();
+  }
+  exchange_lines(1);
+}
+
 // With turns as long as Linux's tick, each line would cost a spinner milliseconds.
 TEST_P(Spinning, ALineCostsLittleCpu) {
   exchange_lines(20);
@@ -55,6 +75,21 @@ TEST_P(Spinning, ALineCostsLittleCpu) {
 
 INSTANTIATE_TEST_SUITE_P(Waits, Spinning, ::testing::Values("pause", "load", "clock", "poll", "yield"),
                          [](const auto& wait) { return wait.param; });
+
+TEST(WatchingTheClock, MayBeWorkAndSoGetsNoNaps) {
+  ServerHost host({.program = kServer, .arguments = {"", "stages_clock"}});
+  const auto naps_after = [&](uint64_t turns) {
+    host.run_until([&] { return host.guest().counters().idle_turns >= turns; });
+    std::ifstream status(fmt::format("/proc/{}/status", host.guest().pid()));
+    for (std::string word; status >> word && word != "voluntary_ctxt_switches:";) continue;
+    int64_t naps = -1;
+    status >> naps;
+    return naps;
+  };
+  const int64_t before = naps_after(500);
+  ASSERT_GE(before, 0);
+  EXPECT_LT(naps_after(2500) - before, 200);
+}
 
 TEST(Pinning, SucceedsOnAnyCore) {
   ServerHost host;

@@ -127,6 +127,8 @@ void blame(Suspect suspect) {
 }
 
 bool is_epoch_wanted() { return guest::runtime().is_epoch_wanted(); }
+uint64_t written_pages() { return guest::runtime().tracker().added_pages(); }
+
 void keep_idle_epoch_open() {
   guest::runtime().renew_epoch();
   guest::count(layer_status().idle_turns);

@@ -45,6 +45,7 @@ uint64_t end_of_taken_input();
 uint64_t end_of_arrived_input();
 void for_each_later_sender(void (*visit)(ConnectionId));
 bool is_epoch_wanted();
+uint64_t written_pages();     // changes when this epoch first writes a page, or a line while it logs those
 void keep_idle_epoch_open();  // threads have only spun in it
 inline channel::LayerStatus& layer_status() { return guest::shared().undo.layer; }
 Suspect suspect();

@@ -47,11 +47,18 @@ struct Scratch {
 
   // For threads/spinning.cpp.
   int idle_calls;       // in this turn, each by its weight
+  int clock_calls;      // of those
   bool was_sampled;     // this turn has ended by a preemption,
-  bool sample_spins;    // at what looks like a loop that waits
+  bool sample_spins;    // at what looks like a loop that waits,
+  bool sample_times;    // or just after it had read the CPU's clock
   bool epoch_has_work;  // a thread that does not spin has run in it
   Duration real_timer;  // its length, or 0 if it is not set
   Duration idle_since;  // or 0
+
+  // For threads/handoffs.cpp.
+  int handoff_rounds;  // that are left, like the turns
+  int handoff_turns;
+  Suspect handoff_suspect;
 
   // For threads/requests.cpp.
   int open_requests;

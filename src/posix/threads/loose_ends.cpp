@@ -4,6 +4,7 @@
 
 #include "posix/entry/layer_stack.h"
 #include "posix/threads/ending.h"
+#include "posix/threads/handoffs.h"
 #include "posix/threads/requests.h"
 #include "posix/threads/scheduler.h"
 
@@ -98,7 +99,8 @@ class Hold {
       if (was_in_vain || (delay > kHarmlessDelay && (must_end || !owes))) pass_over(one.place);
       if (must_end || next_work >= end || has_ended()) stop_following(*one.thread);
     }
-    if (!followed().empty()) return true;
+    if (has_ended()) forget_handoffs();
+    if (!followed().empty() || has_handoffs()) return true;
     if (unanswered().empty() || next_work >= began_ + kShortBound || has_ended() || !awaits_answers_)
       return false;
     if (delay > kHarmlessDelay) pass_over(kPlaceOfUnanswered);
@@ -155,10 +157,11 @@ void stop_following(Thread& thread) {
 
 void blame_a_loose_end(const Thread& thread) {
   if (thread.is_followed) return runtime::blame(record_of(thread).suspect);
-  unanswered().empty() ? runtime::blame(followed().back().suspect) : runtime::blame(unanswered().back());
+  if (!unanswered().empty()) return runtime::blame(unanswered().back());
+  runtime::blame(followed().empty() ? scratch().handoff_suspect : followed().back().suspect);
 }
 
-bool has_loose_ends() { return !unanswered().empty() || !followed().empty(); }
+bool has_loose_ends() { return !unanswered().empty() || !followed().empty() || has_handoffs(); }
 
 void tie_loose_ends() {
   for (Hold hold; hold.lasts();) {

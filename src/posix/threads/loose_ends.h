@@ -1,6 +1,7 @@
-// What is left of requests whose threads have all waited: input that has no answer yet, and threads that
-// sleep or wait on the way. Other input goes on meanwhile, but the epoch ends only after these, or a bound.
-// So a crash that they lead to is still undone. journal/dying-servers.md has the reasons.
+// What is left of requests whose threads have all waited: input that has no answer yet, threads that
+// sleep or wait on the way, and handoffs to those that spin. Other input goes on meanwhile, but the epoch
+// ends only after these, or a bound. So a crash that they lead to is still undone. journal/dying-servers.md
+// has the reasons.
 #pragma once
 
 #include "posix/threads/thread.h"

@@ -1,6 +1,7 @@
 #include "posix/threads/requests.h"
 
 #include "posix/threads/ending.h"
+#include "posix/threads/handoffs.h"
 #include "posix/threads/loose_ends.h"
 #include "posix/threads/scheduler.h"
 
@@ -84,7 +85,9 @@ void begin_request(Thread& thread, ConnectionId client) {
 }
 
 void end_request(Thread& thread) {
-  if (std::exchange(thread.has_request, false)) --scratch().open_requests;
+  if (!std::exchange(thread.has_request, false)) return;
+  --scratch().open_requests;
+  if (is_a_connection_to_blame()) note_handoff();
 }
 
 std::optional<Suspect> begin_turn(const Thread& thread) {
@@ -115,6 +118,7 @@ void pass_request_to(Thread& woken) {
     begin_request(woken, (woken.is_followed ? woken : current_thread()).client);
   } else {
     follow_wake(woken);
+    pass_handoff_to(woken);
   }
 }
 

@@ -1,6 +1,7 @@
 #include "posix/threads/scheduler.h"
 
 #include "posix/threads/clocks.h"
+#include "posix/threads/handoffs.h"
 #include "posix/threads/loose_ends.h"
 #include "posix/threads/requests.h"
 #include "posix/threads/spinning.h"
@@ -101,6 +102,7 @@ void stop_all_threads() { are_stopped = true; }
 void stop_thread(Thread& thread) {
   end_request(thread);
   stop_following(thread);
+  forget_handoffs_of(thread);
   thread.state = Thread::State::kStopped;
   thread.set(kNever);
   thread.blocked_signals = ~SignalSet{0};

@@ -4,6 +4,7 @@
 
 #include "guest/image.h"
 #include "posix/base/runtime.h"
+#include "posix/threads/handoffs.h"
 #include "posix/threads/loose_ends.h"
 #include "posix/threads/requests.h"
 #include "posix/threads/scheduler.h"
@@ -29,12 +30,11 @@ void set_real_timer(Duration length) {
 }
 
 // These take long, so an interrupt mostly comes just after one.
-bool follows_waiting_instruction(uintptr_t instruction) {
-  constexpr std::string_view kPause = "\xf3\x90", kReadCycles = "\x0f\x31",
-                             kReadCyclesAndCore = "\x0f\x01\xf9";
-  const size_t size = std::min(instruction % kPageSize, kReadCyclesAndCore.size());
-  const std::string_view before(reinterpret_cast<const char*>(instruction - size), size);
-  return before.ends_with(kPause) || before.ends_with(kReadCycles) || before.ends_with(kReadCyclesAndCore);
+constexpr std::string_view kPause = "\xf3\x90", kReadCycles = "\x0f\x31", kReadCyclesAndCore = "\x0f\x01\xf9";
+
+bool follows(uintptr_t instruction, std::string_view code) {
+  return instruction % kPageSize >= code.size() &&
+         std::string_view(reinterpret_cast<const char*>(instruction - code.size()), code.size()) == code;
 }
 
 uint32_t hash_of(const Registers& registers) {
@@ -61,34 +61,42 @@ TurnWatch::TurnWatch(Thread& thread) : thread_(thread) {
     scratch().was_sampled = false;
     return;
   }
-  scratch().idle_calls = 0;
+  scratch().idle_calls = scratch().clock_calls = 0;
   scratch().was_sampled = false;
   if (!scratch().is_child && (habits.needs_timer || is_in_busy_slice())) set_real_timer(turn_of(habits));
+  written_pages_ = runtime::written_pages();
   began_ = machine_time();
 }
 
-bool TurnWatch::has_spun() const {
-  if (scratch().was_sampled && scratch().sample_spins) return true;
-  return began_ != 0ns && 1us * scratch().idle_calls >= machine_time() - began_;
+// Work may poll and read the clock as often as a wait does, but it soon writes to new memory.
+TurnWatch::Guess TurnWatch::guess() const {
+  if (scratch().was_sampled && scratch().sample_spins) return Guess::kWaits;
+  if (began_ == 0ns || runtime::written_pages() != written_pages_) return Guess::kWorks;
+  const Duration taken = machine_time() - began_;
+  if (1us * (scratch().idle_calls - scratch().clock_calls) >= taken) return Guess::kWaits;
+  const bool times = (scratch().was_sampled && scratch().sample_times) || 1us * scratch().idle_calls >= taken;
+  return times ? Guess::kWatchesClock : Guess::kWorks;
 }
 
 TurnWatch::~TurnWatch() {
   Habits& habits = thread_.habits;
   const bool is_restless = thread_.state == Thread::State::kRunnable;
-  const bool spins = is_restless && has_spun();
+  const Guess guessed = is_restless ? guess() : Guess::kWorks;
+  const bool spins = guessed != Guess::kWorks;
   if (scratch().real_timer != 0ns) set_real_timer(0ns);
   if (habits.is_restless != is_restless) habits.is_restless = is_restless;
   if (!is_restless) [[likely]] {
     scratch().epoch_has_work = true;
     scratch().idle_since = 0ns;
+    note_turn(thread_, true);
     return;
   }
   habits.spin_score = std::clamp(habits.spin_score + (spins ? kScoreOfASpin : -1), 0, kHighestScore);
   habits.turn = spins ? kShortestTurn : std::clamp(2 * habits.turn, kShortestTurn, kLongestTurn);
-  if (habits.spin_score == 0) {
-    scratch().epoch_has_work = true;
-    scratch().idle_since = 0ns;
-  }
+  if (habits.spin_score == 0) scratch().epoch_has_work = true;
+  // A computation with a deadline looks the same, and naps would make that twenty times as slow.
+  if (habits.spin_score == 0 || guessed == Guess::kWatchesClock) scratch().idle_since = 0ns;
+  note_turn(thread_, spins);
   if (!spins) return;
   habits.needs_timer |= is_slice_over();
   habits.has_spun_unasked |= !thread_.has_request;
@@ -110,7 +118,9 @@ void sample_registers(const Registers& registers) {
   const bool repeats = std::ranges::count(habits.samples, sample) != 0;
   if (!repeats) habits.samples[habits.next_sample++ % std::size(habits.samples)] = sample;
   scratch().was_sampled = true;
-  scratch().sample_spins = repeats || follows_waiting_instruction(registers.instruction);
+  scratch().sample_spins = repeats || follows(registers.instruction, kPause);
+  scratch().sample_times =
+      follows(registers.instruction, kReadCycles) || follows(registers.instruction, kReadCyclesAndCore);
 }
 
 Moment next_turn() {

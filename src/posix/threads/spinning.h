@@ -1,6 +1,6 @@
 // Threads that wait by spinning. Nothing says that a loop is a wait, so the scheduler guesses from how its
-// turns end. A spinner's turns are short, and while all threads spin the guest naps, and closes no epoch. A
-// wrong guess costs time, and never state that anybody has seen. journal/spinning.md has the reasons.
+// turns end. A spinner's turns are short, and while all threads spin the guest closes no epoch, and mostly
+// naps. A wrong guess costs time, and never state that anybody has seen. journal/spinning.md has the reasons.
 #pragma once
 
 #include "posix/threads/thread.h"
@@ -16,9 +16,11 @@ class TurnWatch {
   ~TurnWatch();
 
  private:
-  bool has_spun() const;
+  enum class Guess : uint8_t { kWorks, kWaits, kWatchesClock };
+  Guess guess() const;
 
   Thread& thread_;
+  uint64_t written_pages_ = 0;
   Duration began_{};  // or 0, for a thread that has only ever waited properly
 };
 
@@ -29,6 +31,7 @@ void sample_registers(const Registers& registers);                    // as it i
 enum class IdleCall : uint8_t { kClock = 1, kPoll = 4, kYield = 8 };  // by the microseconds that each excuses
 inline void note_idle_call(IdleCall call) {
   scratch().idle_calls = std::min(scratch().idle_calls, INT32_MAX / 2) + static_cast<int>(call);
+  if (call == IdleCall::kClock) scratch().clock_calls = std::min(scratch().clock_calls, INT32_MAX / 2) + 1;
 }
 
 // For callbacks.

@@ -39,9 +39,11 @@ struct Habits {
   bool is_restless = false;       // its last turn ended without a wait
   bool needs_timer = false;       // it has spun until it was preempted
   bool has_spun_unasked = false;  // with no request
+  bool owes_a_wait = false;       // see handoffs.h, for passed_over_until as well
   uint8_t spin_score = 0;
   uint8_t next_sample = 0;
   Duration turn{};
+  Moment passed_over_until{};
   uint32_t samples[8] = {};  // hashes of its registers, at its last preemptions
 };
 
@@ -68,6 +70,7 @@ struct Thread final : Allocated, Alarm {
   ConnectionId client = kNoConnection;
   uint64_t timely_input_end = 0;  // once its wait for clients is due: where the input ended then
   Duration cpu_time{};
+  Link<Thread> in_receivers;
   Habits habits;
 
   int id = 0;

@@ -1,5 +1,5 @@
 // A server whose threads hand each line on, and wait for it as the case's name says: a reader, an engine
-// and a writer. It answers with the line's number.
+// and a writer. It answers with the line's number, and crashes on a line with an x.
 #include <immintrin.h>
 #include <netinet/in.h>
 #include <poll.h>
@@ -17,7 +17,7 @@ namespace {
 
 enum class Wait { kBlock, kPause, kLoad, kCountedLoad, kClock, kPoll, kYield };
 
-std::atomic<int> read_lines, done_lines, last_client;
+std::atomic<int> read_lines, done_lines, last_client, bad_line;
 volatile long spins;
 
 template <Wait kWait>
@@ -45,12 +45,17 @@ void serve_in_stages() {
   if (bind(listener, reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) return;
   listen(listener, SOMAXCONN);
   const std::jthread engine([] {
-    for (int seen = 0;; ++seen) await_change<kWait>(read_lines, seen), raise<kWait>(done_lines);
+    for (int seen = 0;; raise<kWait>(done_lines)) {
+      await_change<kWait>(read_lines, seen);
+      if (++seen != bad_line) continue;
+      for (long step = 0; step < 300'000; ++step) spins = step;  // meanwhile earlier lines are answered
+    }
   });
   const std::jthread writer([] {
     for (int seen = 0;;) {
       await_change<kWait>(done_lines, seen);
       const std::string reply = std::to_string(++seen) + "\n";
+      if (seen == bad_line) std::abort();
       write(last_client, reply.data(), reply.size());
     }
   });
@@ -59,6 +64,7 @@ void serve_in_stages() {
     for (char letter = 0;;) {
       while (poll(&input, 1, kWait == Wait::kPoll ? 0 : -1) == 0) continue;
       if (read(input.fd, &letter, 1) != 1) break;
+      if (letter == 'x') bad_line = read_lines + 1;
       if (letter == '\n') raise<kWait>(read_lines);
     }
   }
