@@ -17,7 +17,10 @@ constexpr Duration kRoomInterval = 200us;
 Time Publisher::send(protocol::Datagrams& datagrams, const std::vector<std::string>& listed, Time now) {
   if (datagrams.dropped() != 0)
     note_once(fmt::format("drops datagrams, since {} wait", format_size(protocol::Datagrams::kMaxBytes)));
-  for (size_t left = std::min(datagrams.sendable(), kMostAtOnce); left > 0; --left, datagrams.pop()) {
+  // A host that stalls here must not send old news after its successor's, so each has a new look at the
+  // lease.
+  for (size_t sent = 0; datagrams.sendable(Clock::now()) != 0; datagrams.pop()) {
+    if (sent++ == kMostAtOnce) return now;
     const Datagram datagram = datagrams.at(0);
     for (; next_destination_ < listed.size(); ++next_destination_) {
       const std::string& name = listed[next_destination_];
@@ -34,7 +37,7 @@ Time Publisher::send(protocol::Datagrams& datagrams, const std::vector<std::stri
                             is_address ? datagram.destination : "a destination"));
     }
   }
-  return datagrams.sendable() != 0 ? now : Time::max();
+  return Time::max();
 }
 
 Result<Publisher::Destination*> Publisher::open(const std::string& name) {

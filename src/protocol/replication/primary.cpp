@@ -163,7 +163,7 @@ void Primary::mark_outage() {
 
 void Primary::tick_streams(Time now) {
   const bool may_release = release(now);
-  gateways_.datagrams().set_released(may_release ? std::optional(released_) : std::nullopt);
+  gateways_.datagrams().set_released(released_, may_release ? lease_end_ : now);
   if (!context_.record().spec.has_address())
     return gateways_.tick(may_release, followers_.is_behind_queue(now), now);
   if (const Result<> served = gateways_.tick_address(may_release, now); !served)

@@ -21,9 +21,9 @@ void Datagrams::end_epoch(Index index) {
     one->epoch_end = index;
 }
 
-size_t Datagrams::sendable() const {
-  if (!released_) return 0;
-  return std::ranges::upper_bound(waiting_, *released_, {}, &Waiting::epoch_end) - waiting_.begin();
+size_t Datagrams::sendable(Time now) const {
+  if (now >= lease_end_) return 0;
+  return std::ranges::upper_bound(waiting_, released_, {}, &Waiting::epoch_end) - waiting_.begin();
 }
 
 void Datagrams::pop() {

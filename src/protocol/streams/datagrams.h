@@ -15,9 +15,12 @@ class Datagrams {
 
   void add(ByteView data);  // of the open epoch
   void end_epoch(Index index);
-  void set_released(std::optional<Index> index) { released_ = index; }  // nothing while the lease has lapsed
+  void set_released(Index index, Time lease_end) {
+    released_ = index;
+    lease_end_ = lease_end;
+  }
 
-  size_t sendable() const;  // how many of the first
+  size_t sendable(Time now) const;  // how many of the first
   Datagram at(size_t place) const { return Datagram::read(waiting_[place].data); }
   void pop();
   uint64_t dropped() const { return dropped_; }
@@ -31,7 +34,8 @@ class Datagrams {
   std::deque<Waiting> waiting_;
   uint64_t bytes_ = 0;
   uint64_t dropped_ = 0;
-  std::optional<Index> released_;
+  Index released_ = 0;
+  Time lease_end_{};
 };
 
 }  // namespace ccr::protocol
