@@ -91,4 +91,12 @@ void FollowedCopy::count(ByteView bytes) {
   tail_.erase(tail_.begin(), tail_.begin() + static_cast<ptrdiff_t>(done));
 }
 
+Result<Fd> lock_against_followers(const Path& path) {
+  if (std::error_code unseen; !is_regular_file(path, unseen)) return Fd();
+  Fd file = CCR_TRY(open_file(path, O_WRONLY));
+  if (::flock(file.get(), LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK) return file;
+  return fail("{} is locked, as by a `ccr cp --follow`, and may be the only copy of a journal",
+              path.string());
+}
+
 }  // namespace ccr::cli

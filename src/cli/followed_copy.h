@@ -33,4 +33,7 @@ class FollowedCopy {
   Bytes tail_;  // less than a page
 };
 
+// For whoever is about to overwrite that file. Fails if a follower has it.
+Result<Fd> lock_against_followers(const Path& path);
+
 }  // namespace ccr::cli

@@ -47,6 +47,7 @@ class FileLink {
           record_.primary.id == 0
               ? fail("it is down")
               : cluster_.host(record_.primary.address).file_request(record_.spec.id, data);
+      is_unanswered_ = !answer;
       if (answer) return read(*answer);
       if (patience && Clock::now() - began > *patience) return explain(answer.error());
       const std::string& problem = answer.error().message;
@@ -55,6 +56,8 @@ class FileLink {
         note(fmt::format("warning: waiting for {}: {}", record_.spec.name, problem));
     }
   }
+
+  bool is_unanswered() const { return is_unanswered_; }  // the last request, which the guest may yet get
 
  private:
   // Without etcd, the last primary may well answer.
@@ -90,6 +93,7 @@ class FileLink {
   std::string path_;
   std::function<Result<>()> check_;
   Time next_lookup_ = Clock::now() + kLookupInterval;
+  bool is_unanswered_ = false;
 };
 
 }  // namespace
@@ -125,7 +129,11 @@ Result<> put_guest_file(const Cluster& cluster, const protocol::Record& record, 
   do {
     const ByteView rest = contents.subspan(request.offset);
     const ByteView piece = rest.first(std::min(rest.size(), FileRequest::kLargestPiece));
-    CCR_TRY(link.ask(request, piece, request.offset == 0 ? kFirstAnswerLimit : kUploadLimit));
+    const Result<Answer> answer =
+        link.ask(request, piece, request.offset == 0 ? kFirstAnswerLimit : kUploadLimit);
+    if (!answer && link.is_unanswered() && piece.size() == rest.size())
+      return fail("{}; it may be written all the same, now or later", answer.error().message);
+    if (!answer) return tl::unexpected(answer.error());
     request.offset += piece.size();
   } while (request.offset < contents.size());
   return {};

@@ -7,6 +7,7 @@
 #include "channel/refusal.h"
 #include "cli/command.h"
 #include "cli/flags.h"
+#include "cli/followed_copy.h"
 #include "cli/guest_files.h"
 #include "cli/terminal.h"
 #include "cli/upgrade.h"
@@ -136,6 +137,8 @@ class CopyCommand : public ClusterCommand {
   Result<> copy_out(const Cluster& cluster, const protocol::Record& record) {
     const Result<Bytes> contents = cluster.host(record.primary.address).guest_file(record.spec.id, path_);
     if (!contents) return fail("cannot read {} of {}: {}", path_, name_, contents.error().message);
+    const Result<Fd> lock = target_ == "-" ? Fd() : lock_against_followers(target_);
+    if (!lock) return tl::unexpected(lock.error());
     const std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(
         target_ == "-" ? ::fdopen(::dup(STDOUT_FILENO), "w") : std::fopen(target_.c_str(), "we"),
         std::fclose);

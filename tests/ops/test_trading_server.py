@@ -70,6 +70,7 @@ def test_a_trimmed_journal_has_exactly_the_confirmed_orders(scope, cluster, bina
 
     (other := tmp_path / "other").write_bytes(desk.confirmed)
     assert "is writing" in desk.refusal(desk.local, "--trim")
+    assert "is locked" in expect(cluster, 1, "cp", "app:/etc/desk/limit", desk.local)
     assert "another `ccr cp --trim`" in desk.refusal(other, "--trim")
     assert "give the copy that has those" in desk.refusal(tmp_path / "missing")
     assert not (tmp_path / "missing").exists()
