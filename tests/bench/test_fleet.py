@@ -41,13 +41,15 @@ def test_a_small_fleet_survives_a_primary(scope, root, binaries, tmp_path):
     assert [process.wait(60) for process in running] == [0, 0, 0, 0]
 
     assert "all 4 workloads" in run([*fleet, "verify", *cluster])
-    report = run([*fleet, "report", layout, tmp_path, "--phase=kill:2:6:r0-host0"])
+    report = run([*fleet, "report", layout, tmp_path, "--phase=kill:2:6:r0-host0", "--back-at=3"])
     for expected in ("1 lost primary", "1 lost witness", "every answer of 4 workloads"):
         assert expected in report
     assert sum(map(int, re.findall(r"(\d+) lost (?:nothing|a notary)", report))) == 2
     for figure in ("p99 ms of servers", "p99 ms of two bare round trips, each server"):
         assert f"{figure}: min " in report
     assert "longest stall in ms min " in report
+    assert re.search(r"an etcd member: [\d.]+ cores, [\d.]+ in its busiest second; .* 0 elections", report)
+    assert re.search(r"from 3 s to the first answer, each server: min [\d.]+, .* max \d", report)
     for stage in ("order to reply", "read to entry", "standby", "home witness", "far witness"):
         assert re.search(rf"^ +{stage} +[\d.]+ / [\d.]+ / [\d.]+ ", report, re.MULTILINE)
     one_rack = run([*fleet, "report", layout, tmp_path, "--phase=kill:2:6", "--rack=r1"])

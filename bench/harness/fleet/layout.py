@@ -54,10 +54,10 @@ class Layout:
     def text(self) -> str:
         return json.dumps(asdict(self))
 
-    def with_books_of(self, rack: str) -> "Layout":
-        if not (books := [book for book in self.books if book.rack == rack]):
-            raise Failure(f"the layout has no workload in rack {rack}")
-        return Layout(self.daemons, books)
+    def with_books_of(self, racks: Sequence[str]) -> "Layout":
+        if unknown := set(racks) - {book.rack for book in self.books}:
+            raise Failure(f"the layout has no workload in rack {min(unknown)}")
+        return Layout(self.daemons, [book for book in self.books if book.rack in racks])
 
     def addresses(self, kind: str, rack: str | None = None) -> list[str]:
         return [one.address for one in self.daemons if one.kind == kind and rack in (None, one.rack)]

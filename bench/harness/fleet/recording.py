@@ -16,7 +16,6 @@ from harness.scope import Failure, Json, temporary_directory
 
 SUFFIX = ".json.gz"
 END_SECONDS = 300  # for the last answers and the final checks
-STATUS_INTERVAL = 0.5
 NAP_SECONDS = 0.02
 STATUS_FIELDS = ("state", "reason", "term", *ROLES, "witnesses", "notaries")
 COUNTER_FIELDS = "state term epoch dirty_bytes wire_bytes unprotected_us holding_us lag_count".split()
@@ -103,7 +102,7 @@ def pick(row: Json, fields: Iterable[str]) -> Json:
     return {field: row[field] for field in fields if field in row}
 
 
-def watch_status(control: Control, until_unix: float) -> Json:
+def watch_status(control: Control, until_unix: float, interval: float) -> Json:
     """Keeps each workload's changes and counters, and how long each `ccr status` took."""
     kept: Json = {"changes": {}, "counters": [], "status_seconds": []}
     while (began := time.time()) < until_unix:
@@ -118,5 +117,5 @@ def watch_status(control: Control, until_unix: float) -> Json:
                     changes.append((now, fields))
             rows = {name: pick(row, [*COUNTER_FIELDS, *WAIT_FIELDS]) for name, row in status.items()}
             kept["counters"].append(((began + now) / 2, rows))
-        time.sleep(max(0.1, began + STATUS_INTERVAL - time.time()))
+        time.sleep(max(0.1, began + interval - time.time()))
     return kept

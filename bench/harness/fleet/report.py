@@ -10,8 +10,9 @@ from functools import cached_property
 
 from harness import time_spent
 from harness.control import ROLES
+from harness.fleet import etcd_load
 from harness.fleet.layout import Layout
-from harness.load import Buckets, merged_quantiles, slices_between
+from harness.load import SLICE_SECONDS, Buckets, merged_quantiles, slices_between
 from harness.monitor import LEAST_PROTECTED_PERCENT, UNSAFE_STATES, Sample, share_of_state
 from harness.report import table
 from harness.scope import Json
@@ -37,6 +38,16 @@ def spread(values: Iterable[float]) -> str:
     if not ordered:
         return "none"
     return f"min {ordered[0]:.4g}, median {statistics.median(ordered):.4g}, max {ordered[-1]:.4g}"
+
+
+def nearest_rank(values: Sequence[float], share: float) -> float:
+    return sorted(values)[math.ceil(share * len(values)) - 1]
+
+
+def seconds_to_answer(series: Json, since: float) -> float:
+    """To the end of the first slice after that second in which an answer came."""
+    later = slices_between(series, "answered", since, len(series["answered"]) * SLICE_SECONDS)
+    return next(((index + 1) * SLICE_SECONDS for index, count in enumerate(later) if count), math.inf)
 
 
 def row_at(changes: Sequence[Change], unix: float) -> Json:
@@ -81,6 +92,10 @@ class Run:
         recorded = {name: book for load in self.loads for name, book in load["books"].items()}
         return {book.name: recorded[book.name] for book in self.layout.books if book.name in recorded}
 
+    @cached_property
+    def _etcd_samples(self) -> list[list[etcd_load.Sample]]:
+        return [[etcd_load.Sample(*one) for one in member] for member in self.watch["etcd"]]
+
     def errors(self) -> list[str]:
         missing = [f"{book.name}: no results" for book in self.layout.books if book.name not in self.books]
         return [error for load in self.loads for error in load["errors"]] + missing
@@ -102,13 +117,17 @@ class Run:
         lines = self._latency(phase) + self._round_trips(phase) + self._machines(phase)
         if self.watch:
             lines += self._rates(phase) + self._reasons(phase) + self._waits(phase)
-            lines += self._stages(phase)
+            lines += self._stages(phase) + self._etcd(phase)
         lines += self._slowest(phase)
         return [f"{phase.name}, from {phase.begin:g} s to {phase.end:g} s", *("  " + line for line in lines)]
 
     def describe_bursts(self, bursts: Sequence[float]) -> str:
         waits = (time_spent.longest_wait_in_bursts(book["series"], bursts) for book in self.books.values())
         return f"longest wait in a burst, {time_spent.HEADER[0]}: {time_spent.half_most_last(waits)}"
+
+    def describe_return(self, back_at: float) -> str:
+        waits = (seconds_to_answer(book["series"], back_at) for book in self.books.values())
+        return f"seconds from {back_at:g} s to the first answer, each server: {spread(waits)}"
 
     def describe_servers(self) -> list[str]:
         """The spread of each server's own figures."""
@@ -141,7 +160,7 @@ class Run:
         )
         return [
             "order to reply: " + ", ".join(f"{name} {value}" for name, value in pooled.items()),
-            f"p99 ms of servers: {spread(servers)}",
+            f"p99 ms of servers: {spread(servers)}; 99th percentile {nearest_rank(servers, 0.99):.4g}",
             f"p99 ms of racks: {spread(racks.values())}; "
             + " ".join(f"{r}={ms:g}" for r, ms in racks.items()),
             f"thousand replies a second, each workload: {spread(rate / 1000 for rate in answered)}",
@@ -202,6 +221,10 @@ class Run:
     def _stages(self, phase: Phase) -> list[str]:
         rows = time_spent.stage_rows(self._server(name, phase) for name in self.books)
         return [line for line in table(time_spent.HEADER, rows) if line]
+
+    def _etcd(self, phase: Phase) -> list[str]:
+        members = ([one for one in own if self._between(phase, one.unix)] for own in self._etcd_samples)
+        return [etcd_load.describe(own) for own in members if len(own) > 1]
 
     def _slowest(self, phase: Phase) -> list[str]:
         """The servers with the highest p99, with their stages and the machines on their replies' way."""
