@@ -79,7 +79,7 @@ def create(
     control: Control,
     books: Iterable[Book],
     matcher: Sequence[str],
-    keys: dict[str, str],
+    keys: Mapping[str, object],
     parallel: int = 16,
 ) -> None:
     """`matcher` is its program and flags. The keys are flags of `ccr create`. Standbys are placed."""
