@@ -67,9 +67,9 @@ def writers(options: Options) -> list[Workload]:
     return [writer(index, group) for index, group in enumerate(groups)]
 
 
-def in_parallel(action: Callable[[T], None], items: Iterable[T]) -> None:
+def in_parallel(action: Callable[[T], None], items: Iterable[T], at_once: int = 32) -> None:
     # Not waiting on the way out lets a failure or a signal take the cluster down, which ends the rest.
-    pool = ThreadPoolExecutor(max_workers=32)
+    pool = ThreadPoolExecutor(max_workers=at_once)
     try:
         list(pool.map(action, items))
     finally:

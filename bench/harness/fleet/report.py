@@ -11,7 +11,7 @@ from functools import cached_property
 from harness import time_spent
 from harness.control import ROLES
 from harness.fleet import etcd_load
-from harness.fleet.layout import Layout
+from harness.fleet.layout import Book, Layout
 from harness.load import SLICE_SECONDS, Buckets, merged_quantiles, slices_between
 from harness.monitor import LEAST_PROTECTED_PERCENT, UNSAFE_STATES, Sample, share_of_state
 from harness.report import table
@@ -20,6 +20,7 @@ from harness.scope import Json
 Change = tuple[float, Json]  # when `ccr status` first showed a row
 REASONS_SHOWN = 4
 SLOWEST_SHOWN = 3
+QUIET_STOLEN_SHARE = 0.1
 STRAINS = ("cores", "cores stolen", "longest stall in ms", "disks busy")
 
 
@@ -40,8 +41,10 @@ def spread(values: Iterable[float]) -> str:
     return f"min {ordered[0]:.4g}, median {statistics.median(ordered):.4g}, max {ordered[-1]:.4g}"
 
 
-def nearest_rank(values: Sequence[float], share: float) -> float:
-    return sorted(values)[math.ceil(share * len(values)) - 1]
+def spread_with_tail(values: Sequence[float]) -> str:
+    if not values:
+        return "none"
+    return f"{spread(values)}; 99th percentile {sorted(values)[math.ceil(0.99 * len(values)) - 1]:.4g}"
 
 
 def seconds_to_answer(series: Json, since: float) -> float:
@@ -146,11 +149,12 @@ class Run:
     def _latency(self, phase: Phase) -> list[str]:
         by_rack: dict[str, list[Buckets]] = defaultdict(list)
         rack_of = {book.name: book.rack for book in self.layout.books}
-        servers = []
+        servers = {}
         for name, book in self.books.items():
             own = book["second_histograms"][int(phase.begin):int(phase.end)]
             by_rack[rack_of[name]] += own
-            servers.append(merged_quantiles(own)["p99_ms"])
+            servers[name] = merged_quantiles(own)["p99_ms"]
+        quiet = [servers[name] for name in self._on_quiet_machines(phase)]
         pooled = merged_quantiles(buckets for seconds in by_rack.values() for buckets in seconds)
         racks = {rack: merged_quantiles(seconds)["p99_ms"] for rack, seconds in by_rack.items()}
         answered = (
@@ -160,11 +164,32 @@ class Run:
         )
         return [
             "order to reply: " + ", ".join(f"{name} {value}" for name, value in pooled.items()),
-            f"p99 ms of servers: {spread(servers)}; 99th percentile {nearest_rank(servers, 0.99):.4g}",
+            f"p99 ms of servers: {spread_with_tail(list(servers.values()))}",
+            f"p99 ms of the {len(quiet)} whose machines each lost under {QUIET_STOLEN_SHARE:.0%} "
+            f"of their CPU: {spread_with_tail(quiet)}",
             f"p99 ms of racks: {spread(racks.values())}; "
             + " ".join(f"{r}={ms:g}" for r, ms in racks.items()),
             f"thousand replies a second, each workload: {spread(rate / 1000 for rate in answered)}",
         ]
+
+    def _machines_of(self, book: Book) -> dict[str, str]:
+        """The addresses on its replies' way, as it was created."""
+        return {
+            "primary": self.layout.address_of(book.primary),
+            "witness": self.layout.address_of(book.witness),
+            "standby": self.layout.addresses("standby", book.rack)[0],
+            "client": book.client,
+        }
+
+    def _on_quiet_machines(self, phase: Phase) -> list[str]:
+        quiet = {
+            machine["address"]
+            for machine in self.machines
+            if (figures := self._machine_figures(machine, phase))
+            and figures["cores stolen"] < QUIET_STOLEN_SHARE * machine["cores"]
+        }
+        books = (book for book in self.layout.books if book.name in self.books)
+        return [book.name for book in books if quiet.issuperset(self._machines_of(book).values())]
 
     def _round_trips(self, phase: Phase) -> list[str]:
         paths = (
@@ -236,9 +261,7 @@ class Run:
         for book in sorted(books, key=lambda one: -p99_ms[one])[:SLOWEST_SHOWN]:
             stages = (f"{label.strip()} {one['p99_ms']:g}" for label, one in servers[book]["stages"].items())
             lines.append(f"{book.name}: p99 ms {p99_ms[book]:g}; {', '.join(stages)}")
-            places = {"primary": book.primary, "witness": book.witness}
-            addresses = {role: self.layout.address_of(host) for role, host in places.items()}
-            for role, address in {**addresses, "client": book.client}.items():
+            for role, address in self._machines_of(book).items():
                 if figures := machines.get(address):
                     strains = (f"{figures[key]:.3g} {key}" for key in STRAINS)
                     lines.append(f"  its {role}: {', '.join(strains)}")
