@@ -38,11 +38,22 @@ void Ration::on_answered(uint64_t offset) {
 }
 
 void Ration::on_burst(size_t bytes, Time now) {
-  const bool rested = now - std::exchange(last_burst_, now) >= kForgetAfter;
+  const Duration gap = std::min(now - std::exchange(last_burst_, now), kForgetAfter);
+  const bool rested = gap == kForgetAfter;
+  follow_flow(bytes, gap);
   if (!is_at_rest()) return;
   const uint64_t trusted = rested ? std::min(earned_, kUsualWindow) : earned_;
   sample_ = bytes > trusted + unanswered_ / kLongRequestShare ? kFirstSample : 0;
   if (sample_ != 0) recent_input_ = recent_output_ = 0;
+}
+
+// Input gathers while it is not read, so a steady flow may outgrow its window just when rounds are long.
+void Ration::follow_flow(size_t bytes, Duration gap) {
+  const auto usual =
+      static_cast<uint64_t>(static_cast<double>(flow_) * to_seconds(gap) / to_seconds(kForgetAfter));
+  flow_ -= usual;
+  if (bytes <= kGrowth * std::min(usual, earned_))
+    earned_ = std::max(earned_, std::min(in_flight_ + bytes, kLargestWindow));
 }
 
 size_t Ration::room() const { return window() - std::min(window(), in_flight_); }
@@ -66,6 +77,7 @@ void Ration::learn(uint64_t bytes, uint64_t round_bytes) {
   if (output == 0) return;
 
   const uint64_t answered = std::exchange(unanswered_, 0);
+  flow_ += answered;
   const auto grown = [&](uint64_t window) { return window + (kGrowth - 1) * std::min(answered, window); };
   const uint64_t wanted = std::clamp(kGrowth * (answered + in_flight_), kUsualWindow, kLargestWindow);
   earned_ = wanted > earned_ ? std::min(wanted, grown(earned_))

@@ -49,6 +49,7 @@ class Ration {
   };
 
   uint64_t window() const;
+  void follow_flow(size_t bytes, Duration gap);
   void learn(uint64_t bytes, uint64_t round_bytes);
 
   uint64_t in_flight_ = 0;
@@ -62,6 +63,7 @@ class Ration {
   uint64_t recent_input_ = 0;
   uint64_t recent_output_ = 0;
   uint64_t cost_per_byte_ = 0;
+  uint64_t flow_ = 0;  // input that was answered in about the last tenth of a second
   Time last_burst_{};
 };
 

@@ -93,6 +93,20 @@ TEST_F(TurnsTest, ACostlyBurstIsSampledAlsoOnAWellKnownConnection) {
   for (int count = 0; count < 100; ++count) EXPECT_LT(run_round(), 200 * kKiB);
 }
 
+TEST_F(TurnsTest, AFlowThatQuadruplesAndIsReadLatePassesWhole) {
+  for (int count = 0; count < 1000; ++count) ASSERT_EQ(rounds_to_pass(300), 1);
+  now += 30ms;
+  EXPECT_EQ(rounds_to_pass(4 * 30 * 300), 1);
+}
+
+TEST_F(TurnsTest, ACostlyBurstAfterAShortPauseInAThinFlowIsSampled) {
+  for (int count = 0; count < 1000; ++count) ASSERT_EQ(rounds_to_pass(100), 1);
+  now += 30ms;
+  clients[0].output_per_byte = 3000;
+  clients[0].send(64 * kKiB, now);
+  EXPECT_LT(run_round(), 200 * kKiB);
+}
+
 TEST_F(TurnsTest, AClientDoesNotGiveWayToItself) {
   for (int count = 0; count < 100; ++count) rounds_to_pass(200);
   clients[0].output_per_byte = 3000;
