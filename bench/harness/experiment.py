@@ -1,6 +1,7 @@
 """One run of bench/rack: set up, load, disturb, check and collect."""
 
 import dataclasses
+import functools
 import math
 import os
 import random
@@ -11,9 +12,9 @@ from collections.abc import Callable, Mapping, Sequence
 from contextlib import ExitStack
 from pathlib import Path
 
-from harness import faults, monitor
+from harness import faults, machine, monitor
 from harness.control import unprotected
-from harness.load import UNTIL_STOPPED, Load
+from harness.load import SLICE_SECONDS, UNTIL_STOPPED, Load
 from harness.options import Fault, LinkDrop, Options
 from harness.probe import Probe
 from harness.processes import Process, program
@@ -94,6 +95,8 @@ class Experiment:
         progress(f"measuring, after {options.warm_up:g} s of warm-up")
         self._begin("load", rate, options.warm_up)
         sampler = monitor.Monitor(self._scope, self._sample, options.sample_seconds)
+        read_counters = functools.partial(machine.read_counters, options.witness_dir)
+        gauge = monitor.Monitor(self._scope, read_counters, SLICE_SECONDS)
         try:
             if watcher:
                 watcher(bench.pids(self._clients()), self._sleep_until)
@@ -101,6 +104,7 @@ class Experiment:
             self._sleep_until(options.seconds)
         except Failure as failure:
             self._results["errors"].append(str(failure))
+        self._results["machine"]["series"] = machine.series_of(gauge.finish(), self._start_unix)
         samples = sampler.finish()
         if self._load:
             self._load.stop()

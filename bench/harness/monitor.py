@@ -7,9 +7,10 @@ from collections import defaultdict
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack
 from dataclasses import dataclass, field
+from typing import Generic
 
 from harness.control import Status
-from harness.scope import Failure, Json
+from harness.scope import Failure, Json, T
 from harness.time_spent import stages_of
 from harness.usage import MEMORY_FIELDS, Usage
 
@@ -26,10 +27,10 @@ class Sample:
     link: dict[str, int] = field(default_factory=dict)
 
 
-class Monitor:
+class Monitor(Generic[T]):
     """Takes a sample at once, another every interval, and a last one in finish()."""
 
-    def __init__(self, scope: ExitStack, take: Callable[[], Sample], interval: float) -> None:
+    def __init__(self, scope: ExitStack, take: Callable[[], T], interval: float) -> None:
         self._take = take
         self._interval = interval
         self._samples = [take()]
@@ -39,7 +40,7 @@ class Monitor:
         self._thread.start()
         scope.callback(self._stop)
 
-    def finish(self) -> list[Sample]:
+    def finish(self) -> list[T]:
         self._stop()
         if self._failure:
             raise self._failure

@@ -1,11 +1,16 @@
 """The results of bench/rack as text. The last lines are `name=number`, for scripts to read."""
 
+import math
 import statistics
 from collections.abc import Iterator, Sequence
 
 from harness import time_spent
-from harness.load import QUANTILES
+from harness.load import QUANTILES, slices_between
+from harness.machine import mean
 from harness.scope import Json
+
+PERIODS = 12  # at most, in the table of a run's course
+SHORTEST_PERIOD_SECONDS = 5  # so each has a burst
 
 
 def table(header: Sequence[str], rows: Sequence[Sequence[object]]) -> Iterator[str]:
@@ -168,6 +173,34 @@ def role_table(results: Json) -> Iterator[str]:
     )
 
 
+def course_table(results: Json) -> Iterator[str]:
+    """A cell with two figures has the period's mean, and its worst 100 ms."""
+    length = SHORTEST_PERIOD_SECONDS * math.ceil(int(results["seconds"]) / PERIODS / SHORTEST_PERIOD_SECONDS)
+
+    def row(start: int) -> list[str]:
+        part = [each for each in results["machine"]["series"] if start <= each["at"] < start + length]
+        waits = [
+            max(slices_between(each["series"], "max_ms", start, start + length), default=0)
+            for each in workloads_of(results).values()
+        ]
+
+        def mean_and_worst(name: str, weight: str = "") -> str:
+            most = max((each.get(name, 0) for each in part), default=0)
+            return f"{mean(part, name, weight):.1f} / {most:.0f}"
+
+        return [
+            str(start),
+            f"{statistics.median(waits):.0f} / {max(waits):.0f}",
+            f"{mean(part, 'busy'):.1f}",
+            mean_and_worst("stolen"),
+            *(f"{mean(part, name):.0f}" for name in ("written_mb_s", "read_mb_s", "writes_per_second")),
+            mean_and_worst("write_ms", "writes_per_second"),
+        ]
+
+    header = ["from s", "longest wait: half / last", "cores", "stolen", "MB/s written", "read", "writes/s"]
+    return table([*header, "ms each"], [row(at) for at in range(0, int(results["seconds"]), length or 1)])
+
+
 def failover_table(results: Json) -> Iterator[str]:
     def hosts(names: list[str]) -> str:
         return ",".join(names) if len(names) <= 3 else f"{len(names)} hosts"
@@ -230,6 +263,7 @@ def report_lines(results: Json) -> Iterator[str]:
         yield from replication_lines(results)
         yield from workload_table(results)
     yield from role_table(results)
+    yield from course_table(results)
     if results["matchers"]:
         yield from latency_table(results)
     if results["matchers"] and replicated:
