@@ -33,6 +33,7 @@ def member_command(addresses: Sequence[str], first_port: int, index: int, data: 
         "--heartbeat-interval=20",
         "--election-timeout=150",
         "--pre-vote",
+        "--auto-compaction-retention=5m",
     ]
 
 
@@ -60,6 +61,6 @@ class Etcd:
         ]
         for member in self.members:
             member.wait_for_output(READY)
+        self.etcdctl = [*places[0].enter, "env", "ETCDCTL_API=3", "etcdctl", "--endpoints", self.urls]
         # No host is older than this etcd, so the first `ccr create` need not wait for any.
-        etcdctl = [*places[0].enter, "env", "ETCDCTL_API=3", "etcdctl", "--endpoints", self.urls]
-        wait_for("etcd", lambda: has_succeeded([*etcdctl, "put", "/ccr/hosts-listed", HOSTS_LISTED]))
+        wait_for("etcd", lambda: has_succeeded([*self.etcdctl, "put", "/ccr/hosts-listed", HOSTS_LISTED]))

@@ -12,13 +12,13 @@ from collections.abc import Callable, Mapping, Sequence
 from contextlib import ExitStack
 from pathlib import Path
 
-from harness import faults, machine, monitor
+from harness import faults, machine, monitor, soak
 from harness.control import unprotected
 from harness.load import SLICE_SECONDS, UNTIL_STOPPED, Load
-from harness.options import Fault, LinkDrop, Options
+from harness.options import Fault, LinkDrop, Options, split_all
 from harness.probe import Probe
 from harness.processes import Process, program
-from harness.rack import Bench, Floor, Rack, split_all
+from harness.rack import Bench, Floor, Rack
 from harness.room import file_system
 from harness.scope import Failure, Json, progress, temporary_directory
 
@@ -74,6 +74,7 @@ class Experiment:
         self._logs = log_directory(scope, options)
         self._rack = None if options.floor else Rack(scope, options, self._logs)
         self._bench: Bench = self._rack or Floor(scope, options, self._logs)
+        self._soak = soak.Soak(scope, self._rack, self._logs) if self._rack and options.soak else None
         self._terms = faults.Terms(self._rack.control.status() if self._rack else {})
         self._failovers: list[faults.Failover] = []
         self._load: Load | None = None
@@ -184,9 +185,29 @@ class Experiment:
             self._freeze(self._rack.hosts["standby"], *self._options.freeze_standby)
         if self._rack and self._options.fault:
             self._inject_faults(self._rack, self._options.fault)
+        if self._rack and self._soak and self._options.soak:
+            self._play_rounds(self._rack, self._soak, self._options.soak)
         if self._rack:
             for role in self._options.refill:
                 self._refill(self._rack, role)
+
+    def _play_rounds(self, rack: Rack, day: soak.Soak, interval: float) -> None:
+        names = [workload.name for workload in rack.workloads]
+        levels = monitor.Monitor(self._scope, day.levels, soak.SAMPLE_SECONDS)
+        for number in range(math.floor(self._options.seconds / interval)):
+            self._sleep_until((number + 0.5) * interval)
+            day.play_round(lambda fault: self._strike(rack, fault, names))
+        self._sleep_until(self._options.seconds)
+        self._results["trends"] = soak.trends(levels.finish())
+
+    def _strike(self, rack: Rack, fault: Fault, order: Sequence[str], at: float = 0) -> faults.Failover:
+        failover = faults.fail_over(rack, fault, order, self._terms, self._start_unix + at)
+        self._failovers.append(failover)
+        progress(
+            f"{fault.kind} {', '.join(failover.hosts)}: "
+            f"all protected after {failover.all_protected_seconds:.1f} s"
+        )
+        return failover
 
     def _refill(self, rack: Rack, role: str) -> None:
         self._sleep_until(time.time() - self._start_unix + 1)
@@ -214,12 +235,7 @@ class Experiment:
             first = attempt * (1 - 2 * fault.count if in_bursts else fault.count) % len(names)
             order = names[first:] + names[:first]
             at = self._await_burst(rack) + moments.uniform(0, BURST_SECONDS) if in_bursts else 0
-            failover = faults.fail_over(rack, fault, order, self._terms, self._start_unix + at)
-            self._failovers.append(failover)
-            progress(
-                f"{fault.kind} {', '.join(failover.hosts)}: "
-                f"all protected after {failover.all_protected_seconds:.1f} s"
-            )
+            self._strike(rack, fault, order, at)
             if not in_bursts or attempt + 1 == self._options.tries:
                 self._sleep_until(time.time() - self._start_unix + SETTLE_SECONDS)
 
@@ -277,7 +293,8 @@ class Experiment:
                 progress("comparing the copies")
                 self._rack.verify()
                 self._terms.check(self._rack.control.status())
-                if not (options.fault or options.link_drop or options.refill or options.freeze_standby):
+                soak.check_flat(self._results.get("trends", ()), options.seconds)
+                if not (self._failovers or options.link_drop or options.refill or options.freeze_standby):
                     monitor.check_protected(samples, options.least_protected)
         except Failure as failure:
             self._results["errors"].append(str(failure))

@@ -2,7 +2,8 @@
 
 import argparse
 import re
-from collections.abc import Sequence
+import shlex
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NoReturn
@@ -59,6 +60,7 @@ class Options:
     link: str
     no_uplink_flag: bool
     witness_dir: Path
+    sized_disks: bool
     witness_hosts: int
     witnesses_behind_link: bool
     gateways: int
@@ -68,6 +70,7 @@ class Options:
     freeze_standby: tuple[float, float] | None  # when, and for how long
     fault: Fault | None
     refill: list[str]
+    soak: float | None
     tries: int
     in_bursts: bool
     least_protected: float
@@ -80,6 +83,10 @@ class Options:
 class Parser(argparse.ArgumentParser):
     def error(self, message: str) -> NoReturn:
         raise Failure(message)
+
+
+def split_all(texts: Iterable[str]) -> list[str]:
+    return [word for text in texts for word in shlex.split(text)]
 
 
 def match(pattern: str, text: str, example: str) -> re.Match[str]:
@@ -197,6 +204,7 @@ def add_cluster_options(parser: Parser) -> None:
         metavar="DIR",
         help="disk (/var/tmp, the default), tmpfs (/dev/shm) or a directory",
     )
+    add("--sized-disks", action="store_true", help="each host gets one there, as small as the manual allows")
     add(
         "--witness-hosts",
         type=count,
@@ -227,6 +235,12 @@ def add_fault_options(parser: Parser) -> None:
         action="append",
         default=[],
         help="kill the first guest's replica's host, and time the resyncs; may be repeated",
+    )
+    add(
+        "--soak",
+        type=positive,
+        metavar="SECONDS",
+        help="archive a matcher, take a backup and fail its host this often, and check that nothing grows",
     )
     group.add_argument(
         "--tries",
@@ -260,6 +274,10 @@ def check(options: Options) -> None:
         raise Failure("--calibrate, --burst and --closed-loop need matchers")
     if options.floor and (options.writers or options.calibrate or options.fault or options.link_drop):
         raise Failure("--floor goes with none of --writers, --calibrate, --fault and --link-drop")
+    if options.soak and (options.floor or not options.guests or options.soak >= options.seconds):
+        raise Failure("--soak needs replicated matchers, and a time within the run")
+    if options.sized_disks and (options.floor or options.writers or options.witness_hosts):
+        raise Failure("--sized-disks goes with none of --floor, --writers and --witness-hosts")
     if options.in_bursts and not (options.fault and options.burst):
         raise Failure("--in-bursts needs --fault and --burst")
     if options.fault and options.fault.kind == "silent" and options.gateways:

@@ -6,6 +6,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from xml.sax.saxutils import escape
 
 from harness.load import SLICE_SECONDS
+from harness.report import fault_name
 from harness.scope import Json
 
 WIDTH, HEIGHT = 900, 380
@@ -83,7 +84,7 @@ def plot_results(results: Json) -> str:
         curves["longest wait for a writer"] = highest("writers", "max_ms")
     options = results["options"]
     events = [(at, "burst") for at in results["bursts"]]
-    events += [(each["at_seconds"], options["fault"]["kind"]) for each in results.get("failovers", [])]
+    events += [(each["at_seconds"], fault_name(results)) for each in results.get("failovers", [])]
     if drop := options["link_drop"]:
         events += [(drop["at"], drop["rate"]), (drop["at"] + drop["seconds"], options["link"])]
     return draw(curves, events)

@@ -2,7 +2,6 @@
 
 import itertools
 import os
-import shlex
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable
@@ -15,8 +14,10 @@ from harness.control import Control, Workload
 from harness.etcd import MEMBERS, Etcd
 from harness.monitor import Sample
 from harness.network import Link, Namespace, Segment, ip_of
-from harness.options import Options, WriterGroup
+from harness.options import Options, WriterGroup, split_all
 from harness.processes import Command, Process, program, run
+from harness.room import sized_disk_bytes
+from harness.sandbox import make_mounts_private, mount_sized_disk
 from harness.scope import progress, temporary_directory
 from harness.usage import usage_by_pid
 
@@ -33,6 +34,7 @@ FIRST_WRITER_PORT = 12000
 
 START_SECONDS = 600
 NOTARIES = 5
+FIRST_MATCHERS_HOSTS = ("host0", "host1", "standby")  # with its witnesses, also after a failover
 
 
 def matcher_name(options: Options) -> str:
@@ -153,19 +155,22 @@ class Rack(Bench):
         self.matchers = matchers(options, matcher_name(options))
         self.writers = writers(options)
         self.hosts: dict[str, Process] = {}
+        self.disks: dict[str, Path] = {}  # by host, with --sized-disks
         self._options = options
         self._ccr = program(options.bin, "ccr")
         self._far = Namespace(scope, "far", FAR_ADDRESS, logs)
         self.link = Link(self.near, self._far, options.link)
 
+        if options.sized_disks:
+            make_mounts_private()
         self._data = temporary_directory(scope, options.witness_dir)
         in_memory = temporary_directory(scope, Path("/dev/shm"))
         secret = in_memory / "secret"
         secret.touch(0o600)
         secret.write_bytes(os.urandom(32))
-        etcd = Etcd(scope, [self.near] * MEMBERS, ETCD_PORT, in_memory, logs)
-        self.processes["etcd"] = etcd.members
-        self.control = Control(self._ccr, etcd.urls, secret, self.near.enter)
+        self.etcd = Etcd(scope, [self.near] * MEMBERS, ETCD_PORT, in_memory, logs)
+        self.processes["etcd"] = self.etcd.members
+        self.control = Control(self._ccr, self.etcd.urls, secret, self.near.enter)
 
         self._start_gateways()
         placements = self._start_hosts()
@@ -234,6 +239,10 @@ class Rack(Bench):
             self.link.join(machine, side)
         control = Control(self._ccr, self.control.etcd, self.control.secret_file, machine.enter)
         port = FIRST_HOST_PORT + len(self.hosts)
+        if self._options.sized_disks:
+            self.disks[name] = self._data / name
+            serves_archive = bool(self._options.soak) and name in FIRST_MATCHERS_HOSTS
+            mount_sized_disk(self._scope, self.disks[name], sized_disk_bytes(self._options, serves_archive))
         self.hosts[name] = self._start(
             f"{roles.partition(',')[0]}_host",
             name,
@@ -268,7 +277,3 @@ class Rack(Bench):
 
         in_parallel(create, self.workloads)
         self.control.wait_until_protected()
-
-
-def split_all(texts: Iterable[str]) -> list[str]:
-    return [word for text in texts for word in shlex.split(text)]

@@ -4,7 +4,7 @@ import math
 import statistics
 from collections.abc import Iterator, Sequence
 
-from harness import time_spent
+from harness import soak, time_spent
 from harness.load import QUANTILES, slices_between
 from harness.machine import mean
 from harness.scope import Json
@@ -201,13 +201,18 @@ def course_table(results: Json) -> Iterator[str]:
     return table([*header, "ms each"], [row(at) for at in range(0, int(results["seconds"]), length or 1)])
 
 
+def fault_name(results: Json) -> str:
+    """Those of --soak are of several kinds."""
+    return str(results["options"]["fault"]["kind"]) if results["options"]["fault"] else "fault"
+
+
 def failover_table(results: Json) -> Iterator[str]:
     def hosts(names: list[str]) -> str:
         return ",".join(names) if len(names) <= 3 else f"{len(names)} hosts"
 
     return table(
         [
-            results["options"]["fault"]["kind"],
+            fault_name(results),
             "at s",
             "primaries",
             "pause ms",
@@ -233,6 +238,18 @@ def failover_table(results: Json) -> Iterator[str]:
             for each in results["failovers"]
         ],
     )
+
+
+def trend_table(results: Json) -> Iterator[str]:
+    """For each unit, the sum over all, and the one that came nearest to growing."""
+    rows = []
+    for unit in soak.NOISE:
+        if trends := [each for each in results["trends"] if each["unit"] == unit]:
+            most = max(trends, key=soak.growth)
+            sums = map(sum, zip(*(each["thirds"] for each in trends)))
+            levels = (" / ".join(f"{level:.5g}" for level in thirds) for thirds in (sums, most["thirds"]))
+            rows.append([unit, most["of"], *levels])
+    return table(["in the run's thirds", "grew most", "all", "that one"], rows)
 
 
 def metrics(results: Json) -> dict[str, float]:
@@ -270,6 +287,8 @@ def report_lines(results: Json) -> Iterator[str]:
         yield from table(time_spent.HEADER, time_spent.stage_rows(results["matchers"].values()))
     if results.get("failovers"):
         yield from failover_table(results)
+    if "trends" in results:
+        yield from trend_table(results)
     yield ""
     if freeze := results.get("freeze"):
         yield line("freeze", "longest wait {since_ms:.1f} ms; before it {calm_ms:.1f} ms".format(**freeze))

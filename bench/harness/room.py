@@ -7,9 +7,8 @@ import re
 import shutil
 from pathlib import Path
 
-from harness.options import NUMBER, Options
+from harness.options import NUMBER, Options, split_all
 from harness.processes import run
-from harness.rack import split_all
 from harness.scope import Failure
 
 GIB = 1 << 30
@@ -19,6 +18,9 @@ MATCHER_STORED_PART = 0.09  # of its resident bytes, that a witness's image take
 WRITER_STORED_PARTS = {"noise": 1.0, "records": 0.2}  # and of its dirty bytes; other kinds count as nothing
 WITNESSES = 2  # of each workload
 LOG_FACTOR = 2  # merging or comparing a log takes as much again in scratch files
+MANUAL_STORED_PART = 0.1  # a matcher's, and the next two, as docs/sizing.md has them
+MANUAL_IMAGES = 3
+MANUAL_SPARE_BYTES = 512 << 20
 
 
 def quantity(text: str) -> float:
@@ -49,9 +51,17 @@ def image_bytes(options: Options) -> float:
     return once if options.floor else 2 * once
 
 
+def sized_disk_bytes(options: Options, serves_archive: bool) -> int:
+    """For a host with two witnesses, of which one may keep its log for an archive."""
+    witness = MANUAL_IMAGES * MANUAL_STORED_PART * max(matcher_residents(options)) + MANUAL_SPARE_BYTES
+    return round(WITNESSES * witness + serves_archive * log_limit(options))
+
+
 def witness_bytes(options: Options) -> float:
     if options.floor:
         return 0
+    if options.sized_disks:
+        return options.guests * sized_disk_bytes(options, False) / 2  # logs are half full on average
     link_share = quantity(options.link) / (options.guests + sum(group.count for group in options.writers))
 
     def log(bytes_per_second: float) -> float:

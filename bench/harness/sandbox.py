@@ -110,13 +110,29 @@ class Network:
         run(f"tc qdisc delete dev {name} root".split())
 
 
+def make_mounts_private() -> None:
+    """They then go with the last process that has them, however the caller ends."""
+    call_libc("unshare", CLONE_NEWNS)
+    run("mount --make-rprivate /".split())
+
+
 def mount_private_memory(scope: ExitStack, folder: Path) -> None:
     """What is under the folder is in memory, so other users of the machine's disk cannot stall it."""
     folder.mkdir()
-    call_libc("unshare", CLONE_NEWNS)
-    run("mount --make-rprivate /".split())
+    make_mounts_private()
     run(["mount", "-t", "tmpfs", "tmpfs", folder])
     scope.callback(run, ["umount", "--lazy", folder])
+
+
+def mount_sized_disk(scope: ExitStack, folder: Path, size: int) -> None:
+    """An ext4 file system with that many bytes free, in a file beside the folder. Mounts must be private."""
+    file = folder.with_suffix(".ext4")
+    folder.mkdir()
+    run(["mkfs.ext4", "-q", "-m0", "-b4096", "-N8192", file, f"{(size * 11 // 10 >> 20) + 64}M"])
+    run(["mount", "-o", "loop,discard", file, folder])
+    scope.callback(run, ["umount", "--lazy", folder])
+    with open(folder / "filler", "wb") as filler:
+        os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(folder).free - size)
 
 
 class Disk:
