@@ -1,6 +1,7 @@
 """Samples a running system on a thread of its own, and turns the samples into rates."""
 
 import itertools
+import re
 import threading
 import time
 from collections import defaultdict
@@ -17,6 +18,7 @@ from harness.usage import MEMORY_FIELDS, Usage
 BYTE_COUNTERS = ("dirty", "wire", "witness")
 UNSAFE_STATES = ("unprotected", "holding")
 LEAST_PROTECTED_PERCENT = 99.9
+PROGRESS = re.compile(r" \(\d+% done\)")  # of a merge
 
 
 @dataclass
@@ -83,7 +85,7 @@ def workload_figures(samples: Sequence[Sample], name: str) -> Json:
         "guest_pause_p99_ms": max(row.get("guest_pause_p99_us") or 0 for row in rows) / 1000,
         "hold_p99_ms": max(row.get("hold_p99_us") or 0 for row in rows) / 1000,
         "stages": stages_of(rows),
-        "throttled": sorted({row["throttled"] for row in rows if row.get("throttled")}),
+        "throttled": sorted({PROGRESS.sub("", row["throttled"]) for row in rows if row.get("throttled")}),
         "states": sorted({row["state"] for row in rows}),
         **{f"{state}_share": share_of_state(samples, name, state) for state in UNSAFE_STATES},
     }

@@ -95,6 +95,16 @@ def test_a_rack_survives_a_death_and_reports_it(rack, tmp_path, kind, gateways):
 
 
 @needs_root
+def test_a_soak_plays_its_round_on_disks_of_the_manuals_size(rack, tmp_path):
+    results_file = tmp_path / "results.json"
+    finish(rack("--seconds", 3, "--soak", 2, "--sized-disks", "--json", results_file))
+    results = json.loads(results_file.read_text())
+    assert [each["hosts"] for each in results["failovers"]] == [["host0"]]
+    watched = {(each["of"], each["unit"]) for each in results["trends"] if each["thirds"][-1] > 0}
+    assert {("archiver", "threads"), ("host1", "MiB of disk"), ("etcd", "MiB of database")} <= watched
+
+
+@needs_root
 def test_the_account_gives_each_role_its_part_of_a_request(root, start, scratch, tmp_path):
     results_file = tmp_path / "results.json"
     options = [*SMALL, *SHARED_CORES, "--witness-dir", scratch, "--seconds", 1, "--json", results_file]
