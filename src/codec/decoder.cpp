@@ -20,6 +20,7 @@ constexpr size_t kMaxPatchPayload = 1 + kMaxMoves * sizeof(Move) + kPatchRoom;
 constexpr size_t kMaxPatchesOfLines = kLinesPerRecord * (1 + 2 * kMaskSize + kLineSize);
 // Only lines make payloads that are larger than their raw record, so this holds all that an Encoder can make.
 constexpr size_t kArenaSize = kMaxRawDeltaSize + std::max(kMaxPatchPayload, kMaxPatchesOfLines);
+static_assert(kMaxLinesRecord + kLineSize <= kMaxPatchesOfLines, "LineBins reads a line's worth after one");
 constexpr size_t kPatchStreams = 4;  // which come before the whole pages
 constexpr size_t kMaxChanges = kMaxRawDeltaSize / sizeof(RawHeader);
 
@@ -300,7 +301,11 @@ Result<ByteView> values_of(ByteView encoded, size_t max_size, Bytes& scratch) {
 }
 
 void prefetch(const Change& change, const uint8_t* page) {
-  constexpr uint64_t kFirstLines = 0xf;  // the CPU runs ahead of a sweep through the rest
+  constexpr uint64_t kFirstLines = 0xf;       // the CPU runs ahead of a sweep through the rest
+  if (change.kind == Change::Kind::kLines) {  // the others are fetched as it is applied
+    const LineNumber first = Lines::of(change.payload).heads.front().line;
+    return __builtin_prefetch(page + first % kLinesPerPage * kLineSize, 1);
+  }
   Reader payload(change.payload);
   const bool lines_only = change.kind == Change::Kind::kPatch && take_moves(payload).empty();
   for (uint64_t lines = lines_only ? payload.fixed<uint64_t>() : kFirstLines; lines != 0;

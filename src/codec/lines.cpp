@@ -61,11 +61,11 @@ std::optional<size_t> size_of_words(Simd simd, std::span<const LineHead> heads, 
   });
 }
 
-void apply_lines(Simd simd, const Lines& lines, uint8_t* image) {
-  isa::run(simd, [lines, image](auto isa) {
+void apply_lines(Simd simd, const Lines& lines, uint8_t* image, LineNumber first) {
+  isa::run(simd, [lines, image, first](auto isa) {
     const uint8_t* words = lines.words.data();
     for (const LineHead head : lines.heads) {
-      isa.scatter_words(head.words, words, image + size_t{head.line} * kLineSize);
+      isa.scatter_words(head.words, words, image + size_t{head.line - first} * kLineSize);
       words += kWordSize * std::popcount(unsigned{head.words});
     }
   });

@@ -16,6 +16,7 @@ struct [[gnu::packed, gnu::may_alias]] LineHead {
   uint16_t words;  // a bit for each; never 0
 
   PageNumber page() const { return line / kLinesPerPage; }
+  size_t words_size() const { return kWordSize * count_bits(words); }
 };
 
 inline constexpr size_t kMaxLinesRecord = kLinesPerRecord * (kLineSize + sizeof(LineHead)) + 1;
@@ -42,8 +43,8 @@ size_t write_lines(Simd simd, std::span<const LineNumber> lines, const uint8_t* 
 // How many bytes of words these heads call for. Nothing if there are none, or one is empty or past the image.
 std::optional<size_t> size_of_words(Simd simd, std::span<const LineHead> heads, PageNumber page_count);
 
-// These two need lines that have passed that check.
-void apply_lines(Simd simd, const Lines& lines, uint8_t* image);
+// These two need lines that have passed that check. `image` begins with the line `first`.
+void apply_lines(Simd simd, const Lines& lines, uint8_t* image, LineNumber first = 0);
 // Takes off the first lines, for as long as they rise within a page, and returns the size of their patch.
 size_t take_patch(Lines& lines, uint8_t* out);
 

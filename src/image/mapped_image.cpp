@@ -1,6 +1,8 @@
 #include "image/mapped_image.h"
 
 #include "base/shortage.h"
+#include "codec/lines.h"
+#include "codec/stream.h"
 #include "image/pages.h"
 #include "image/threads.h"
 
@@ -78,6 +80,17 @@ Result<> MappedImage::clear(PageNumber first, uint32_t count) {
   set_mapped(first, count, false);
   CCR_TRY(image_->clear(first, count));
   allowed_bytes_ = std::min(allowed_bytes_.load(), image_->resident_bytes() + kGrowthStep);
+  return {};
+}
+
+// All its lines are on their way before the first is written.
+Result<> MappedImage::write_lines(ByteView record) {
+  const codec::Lines lines = codec::Lines::of(record);
+  for (const codec::LineHead head : lines.heads) {
+    __builtin_prefetch(address(0) + size_t{head.line} * kLineSize, 1);
+    if (!is_mapped(head.page())) CCR_TRY(populate(head.page(), 1));
+  }
+  codec::apply_lines(codec::this_cpus_simd(), lines, address(0));
   return {};
 }
 

@@ -34,6 +34,7 @@ class MappedImage {
   Result<> populate(PageNumber first, uint32_t count);  // keeps what they hold
   Result<> map_resident(BlockNumber block);             // those that have memory already
   Result<> clear(PageNumber first, uint32_t count);
+  Result<> write_lines(ByteView record);  // a decoded one of codec/lines.h; populates their pages
 
  private:
   static constexpr uint32_t kWordBits = 64;

@@ -3,7 +3,6 @@
 #include <emmintrin.h>
 
 #include "base/time.h"
-#include "codec/lines.h"
 
 namespace ccr::image {
 namespace {
@@ -67,7 +66,7 @@ Result<bool> Mirror::apply_changes(Cursor& cursor, DigestScan* digest) {
     const codec::Change& change = changes.front();
     bool done = true;
     if (change.kind == Kind::kLines) {
-      CCR_TRY(write_lines(change));
+      CCR_TRY(target_->write_lines(change.payload));
     } else if (change.kind == Kind::kCheck) {
       CCR_TRY(check_page(cursor.index, change));
     } else {
@@ -95,19 +94,6 @@ Result<bool> Mirror::write_page(const codec::Change& change, DigestScan* digest)
     CCR_TRY(decoder_.apply(change, target_->address(change.page)));
   }
   return true;
-}
-
-// All its lines are on their way before the first is written.
-Result<> Mirror::write_lines(const codec::Change& change) {
-  static const codec::Simd simd = codec::best_simd();
-  const codec::Lines lines = codec::Lines::of(change.payload);
-  uint8_t* const base = target_->address(0);
-  for (const codec::LineHead head : lines.heads) {
-    __builtin_prefetch(base + size_t{head.line} * kLineSize, 1);
-    if (!target_->is_mapped(head.page())) CCR_TRY(target_->populate(head.page(), 1));
-  }
-  codec::apply_lines(simd, lines, base);
-  return {};
 }
 
 // Goes on for a block's worth of pages at most.

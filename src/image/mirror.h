@@ -64,7 +64,6 @@ class Mirror final : public BlockSink {
   Result<bool> apply_changes(Cursor& cursor, DigestScan* digest);
   Result<bool> write_page(const codec::Change& change, DigestScan* digest);
   Result<bool> zero_some(const codec::Change& change, uint32_t& zeroed, DigestScan* digest);
-  Result<> write_lines(const codec::Change& change);
   Result<> check_page(protocol::Index index, const codec::Change& change);
   void prefetch(const codec::Change& change) const;
   Result<Fill*> fill();

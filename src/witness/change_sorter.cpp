@@ -43,7 +43,10 @@ ChangeSorter::ChangeSorter(const Folder& folder, PageNumber page_count, const Pa
       stripes_((page_count + kPagesPerStripe - 1) / kPagesPerStripe) {}
 
 Result<> ChangeSorter::add(const protocol::Entry& entry) {
-  for (const Change& change : CCR_TRY(decoder_.decode(entry.pages(), page_count_)))
+  // Only patches can be left out page by page.
+  for (const Change& change :
+       CCR_TRY(left_out_ == nullptr ? bins_.decode(decoder_, entry.pages(), page_count_)
+                                    : decoder_.decode(entry.pages(), page_count_)))
     CCR_TRY(
         split_at_blocks(change, [&](const Change& part) { return add_change(entry.position.index, part); }));
   return {};

@@ -9,7 +9,7 @@
 
 #include "base/mapping.h"
 #include "codec/compress.h"
-#include "codec/delta.h"
+#include "codec/line_bins.h"
 #include "protocol/replication/entry.h"
 #include "witness/direct_file.h"
 #include "witness/folder.h"
@@ -51,7 +51,7 @@ class ChangeSorter {
   void give_up();  // frees its file; no Cursor works from then on
   bool has_given_up() const { return given_up_; }
 
-  // Gives a stripe's changes in the order added. None reaches over the end of a block.
+  // Gives a stripe's changes in the order added. None but a record of lines reaches over the end of a block.
   class Cursor {
    public:
     static constexpr protocol::Index kEnd = UINT64_MAX;
@@ -112,6 +112,7 @@ class ChangeSorter {
   Pace& pace_;
   codec::Decoder decoder_;
   std::vector<Stripe> stripes_;
+  codec::LineBins bins_{kPagesPerStripe, static_cast<uint32_t>(stripes_.size())};
   Mapping arena_;
   size_t arena_used_ = 0;
   bool given_up_ = false;

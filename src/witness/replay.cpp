@@ -9,6 +9,7 @@
 #include "base/mapping.h"
 #include "base/thread.h"
 #include "codec/compress.h"
+#include "codec/stream.h"
 #include "image/suspects.h"
 #include "witness/entry_pipeline.h"
 
@@ -72,6 +73,8 @@ class Replay::StripeBuilder {
   }
 
   Result<> apply(protocol::Index index, const codec::Change& change) {
+    if (change.kind == codec::Change::Kind::kLines)
+      return apply_lines(index, codec::Lines::of(change.payload));
     const BlockNumber block = change.page / kPagesPerBlock;
     if (index <= slot(block).as_of) return {};
     if (change.kind == codec::Change::Kind::kCheck && !replay_.plan_.checks_pages) return {};
@@ -118,6 +121,33 @@ class Replay::StripeBuilder {
   Slot& slot(BlockNumber block) { return slots_[block % kBlocksPerStripe]; }
   uint8_t* contents(BlockNumber block) const {
     return memory_.data() + block % kBlocksPerStripe * kBlockSize;
+  }
+
+  // They go together, unless a block or a page is to get only later changes.
+  Result<> apply_lines(protocol::Index index, codec::Lines lines) {
+    const auto is_ahead = [&](const Slot& one) { return index <= one.as_of; };
+    const bool may_be_replaced = !dense_->runs().empty() && index < dense_->runs().back().index;
+    if (may_be_replaced || std::ranges::any_of(slots_, is_ahead)) return apply_as_patches(index, lines);
+    const codec::LineNumber first_line = first_ * kPagesPerBlock * kLinesPerPage;
+    for (const codec::LineHead head : lines.heads) {
+      const BlockNumber block = head.page() / kPagesPerBlock;
+      if (!slot(block).loaded) CCR_TRY(load(block));
+      slot(block).changed = true;
+      __builtin_prefetch(memory_.data() + (head.line - first_line) * kLineSize, 1);
+    }
+    codec::apply_lines(codec::this_cpus_simd(), lines, memory_.data(), first_line);
+    return {};
+  }
+
+  Result<> apply_as_patches(protocol::Index index, codec::Lines lines) {
+    std::array<uint8_t, 1 + codec::kPatchRoom> payload;
+    payload[0] = 0;  // moves
+    while (!lines.heads.empty()) {
+      const PageNumber page = lines.heads.front().page();
+      const size_t size = 1 + codec::take_patch(lines, &payload[1]);
+      CCR_TRY(apply(index, {codec::Change::Kind::kPatch, page, 1, ByteView(payload).first(size)}));
+    }
+    return {};
   }
 
   Result<> judge_check(protocol::Index index, const Result<>& checked) const {

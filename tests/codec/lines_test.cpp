@@ -6,6 +6,7 @@
 
 #include "base/file.h"
 #include "base/wire.h"
+#include "codec/line_bins.h"
 #include "codec/stream.h"
 #include "tests/codec/samples.h"
 
@@ -69,6 +70,38 @@ class LinesTest : public testing::Test {
   Encoder encoder;
   Decoder decoder;
 };
+
+TEST_F(LinesTest, BinsCanBeAppliedOneAfterAnother) {
+  constexpr PageNumber kRunPages = 2, kBins = 3;
+  LineBins bins(kRunPages, kBins);
+  const auto bin_of = [](PageNumber page) { return page / kRunPages % kBins; };
+  for (int round = 0; round < 100; ++round) {
+    Bytes replica = primary, delta;
+    for (int moment = 0; moment < 3; ++moment) {
+      store_at_random(random() % 600);
+      append(delta, raw());
+      Bytes check(DeltaWriter::kMaxChangeSize);
+      DeltaWriter writer(check, best_simd());
+      const PageNumber page = random() % kPages;
+      writer.check(page, hash_page(&primary[page * kPageSize]));
+      append(delta, ByteView(check).first(writer.size()));
+    }
+    const Bytes encoded = encode(delta, flat_form(round)).value();
+    const std::span<const Change> changes = bins.decode(decoder, encoded, kPages).value();
+    for (PageNumber bin = 0; bin < kBins; ++bin) {
+      for (const Change& change : changes) {
+        if (bin_of(change.page) != bin) continue;
+        if (change.kind == Change::Kind::kCheck) {
+          ASSERT_TRUE(decoder.apply(change, &replica[change.page * kPageSize]));
+          continue;
+        }
+        for (const LineHead head : Lines::of(change.payload).heads) ASSERT_EQ(bin_of(head.page()), bin);
+        apply_lines(best_simd(), Lines::of(change.payload), replica.data());
+      }
+    }
+    ASSERT_TRUE(replica == primary);
+  }
+}
 
 TEST_F(LinesTest, EveryInstructionSetWritesTheSameAndAppliesIt) {
   for (int round = 0; round < 300; ++round) {

@@ -45,7 +45,8 @@ const protocol::Entry& History::extend(protocol::Term term, bool ends_epoch, siz
   const auto write = [&](codec::DeltaWriter& writer) {
     for (size_t left = change_count; left > 0; --left) change(next.pages, writer);
   };
-  const Bytes pages = encode_delta(write, kPages);
+  const Bytes pages =
+      encode_delta(write, kPages, kind_ == Kind::kLines ? codec::Form::kSplit : codec::Form::kPaged);
   const uint64_t sent = next.streams.live().empty() ? 0 : next.streams.live().at(kGateway).output.end();
   const protocol::StreamUpdate update{
       kGateway, 1, last(), sent - below(std::min<uint64_t>(sent, 99) + 1), false, Blob(noise(below(80)))};
@@ -56,7 +57,9 @@ const protocol::Entry& History::extend(protocol::Term term, bool ends_epoch, siz
 }
 
 void History::change(Pages& pages, codec::DeltaWriter& writer) {
-  if (kind_ == Kind::kDense && below(4) != 0) {
+  const bool sweeps = kind_ == Kind::kDense || (kind_ == Kind::kLines && last() % 16 == 0);
+  if (kind_ == Kind::kLines && !sweeps && below(2) == 0) return change_lines(pages, writer);
+  if (sweeps && below(4) != 0) {
     const PageNumber page = used_page(swept_ / kUsedPerBlock % kUsedBlocks.size(), swept_ % kUsedPerBlock);
     ++swept_;
     pages[page] = std::make_shared<Bytes>(noise(kPageSize));
@@ -91,6 +94,27 @@ void History::change(Pages& pages, codec::DeltaWriter& writer) {
   pages[page] = std::make_shared<Bytes>(std::move(after));
 }
 
+// The check keeps the next lines from being taken for more of the same moment.
+void History::change_lines(Pages& pages, codec::DeltaWriter& writer) {
+  thread_local Bytes image(kPages * kPageSize);
+  std::vector<codec::LineNumber> lines;
+  Bytes before;
+  PageNumber page = 0;
+  for (uint64_t left = 1 + below(40); left > 0; --left) {
+    page = pick_page();
+    Bytes contents = page_of(pages, page);
+    const size_t line = below(4);
+    lines.push_back(page * kLinesPerPage + line);
+    append(before, ByteView(contents).subspan(line * kLineSize, kLineSize));
+    for (uint64_t bytes = uint64_t{1} << below(8); bytes > 0; --bytes)
+      contents[line * kLineSize + below(kLineSize)] = 1 + below(255);
+    std::ranges::copy(contents, &image[page * kPageSize]);
+    pages[page] = std::make_shared<Bytes>(std::move(contents));
+  }
+  writer.logged_lines(lines, before.data(), image.data());
+  writer.check(page, codec::hash_page(pages[page]->data()));
+}
+
 PageNumber History::pick_page() {
   const uint64_t block = below(kUsedBlocks.size());
   return used_page(block, below(kUsedPerBlock));
@@ -109,14 +133,15 @@ image::BlockRun History::block(BlockNumber number, protocol::Index as_of) const 
   return {number, 1, as_of, Blob(std::move(encoded))};
 }
 
-Bytes encode_delta(const std::function<void(codec::DeltaWriter&)>& write, PageNumber page_count) {
+Bytes encode_delta(const std::function<void(codec::DeltaWriter&)>& write, PageNumber page_count,
+                   codec::Form form) {
   thread_local Bytes raw(codec::kMaxRawDeltaSize);
   codec::DeltaWriter writer(raw, codec::Simd::kPortable);
   write(writer);
   Bytes encoded;
   thread_local codec::Encoder encoder;
-  CCR_CHECK(
-      encoder.encode(ByteView(raw).first(writer.size()), page_count, codec::Effort::kThorough, encoded));
+  CCR_CHECK(encoder.encode(ByteView(raw).first(writer.size()), page_count, codec::Effort::kThorough, encoded,
+                           codec::Checks::kSent, form));
   return encoded;
 }
 

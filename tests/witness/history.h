@@ -4,7 +4,7 @@
 #include <map>
 #include <random>
 
-#include "codec/diff.h"
+#include "codec/delta.h"
 #include "image/blocks.h"
 
 namespace ccr::witness {
@@ -28,8 +28,9 @@ class History {
 
   enum class Kind : uint8_t {
     kMixed,
-    kDense
-  };  // a dense one mostly sweeps through its pages, replacing them
+    kDense,  // mostly sweeps through its pages, replacing them
+    kLines,  // does that in some entries, and logs lines in the others
+  };
 
   explicit History(uint64_t seed, Kind kind = Kind::kMixed);
 
@@ -46,6 +47,7 @@ class History {
 
  private:
   void change(Pages& pages, codec::DeltaWriter& writer);
+  void change_lines(Pages& pages, codec::DeltaWriter& writer);
   PageNumber pick_page();
   Bytes noise(size_t size);
 
@@ -55,7 +57,8 @@ class History {
   std::deque<Moment> moments_;
 };
 
-Bytes encode_delta(const std::function<void(codec::DeltaWriter&)>& write, PageNumber page_count);
+Bytes encode_delta(const std::function<void(codec::DeltaWriter&)>& write, PageNumber page_count,
+                   codec::Form form = codec::Form::kPaged);
 // Fails unless the snapshot has exactly the moment's position, streams and pages.
 Result<> compare(image::Snapshot& snapshot, const Moment& moment);
 

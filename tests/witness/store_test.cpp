@@ -12,10 +12,11 @@ using testing::HasSubstr;
 class RandomOperations : public StoreTest, public testing::WithParamInterface<History::Kind> {};
 
 INSTANTIATE_TEST_SUITE_P(OfKind, RandomOperations,
-                         testing::Values(History::Kind::kMixed, History::Kind::kDense));
+                         testing::Values(History::Kind::kMixed, History::Kind::kDense,
+                                         History::Kind::kLines));
 
 TEST_P(RandomOperations, MatchTheModel) {
-  const bool is_dense = GetParam() == History::Kind::kDense;
+  const bool is_dense = GetParam() != History::Kind::kMixed;
   for (uint64_t seed = 1; seed <= (is_dense ? 4U : 10U); ++seed) {
     SCOPED_TRACE(seed);
     const Options options{.log_limit = (64 * kKiB) << seed % 4,
