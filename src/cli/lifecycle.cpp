@@ -28,7 +28,8 @@ using protocol::Role;
 using protocol::Spec;
 
 constexpr Duration kPollInterval = 25ms;
-constexpr Duration kGatewayLimit = 15s;  // outlasts a dead gateway's registration
+constexpr Duration kGatewayLimit = 15s;        // outlasts a dead gateway's registration
+constexpr Duration kRestForEachGateway = 4ms;  // between two reads of their list
 constexpr Duration kPlacementLimit = 2s;
 constexpr Duration kReleaseLimit = 10s;
 constexpr Duration kReportLimit = 2s;
@@ -107,8 +108,10 @@ bool serves(const GatewayInfo& gateway, const Spec& spec) {
 
 Result<> await_gateways(const Cluster& cluster, const Spec& spec, bool serving) {
   if (spec.has_address()) return {};
-  for (const Time limit = Clock::now() + kGatewayLimit;; CCR_TRY(cluster.pause(kPollInterval))) {
+  Duration rest{};
+  for (const Time limit = Clock::now() + kGatewayLimit;; CCR_TRY(cluster.pause(rest))) {
     std::vector<GatewayInfo> lagging = CCR_TRY(cluster.directory->gateways());
+    rest = std::max(kPollInterval, kRestForEachGateway * std::ssize(lagging));
     std::erase_if(lagging,
                   [&](const GatewayInfo& gateway) { return serving && !gateway.is_meant_for(spec); });
     if (serving && lagging.empty())
@@ -158,7 +161,7 @@ Result<> bring_up(const Cluster& cluster, const Spec& spec, bool is_restored) {
   if (status.report.ended && !is_restored)
     return fail("{} has ended already: {}", spec.name,
                 status.report.reason.substr(0, status.report.reason.find(';')));
-  const bool lacks_disks = status.report.reason.ends_with(protocol::kNoThirdDiskReason);
+  const bool lacks_disks = protocol::lacks_only_room(status.report.reason);
   if (status.report.ended || lacks_disks) note("warning: " + status.report.reason);
   say("{} is {} on {}: primary {}, standby {}, witness {}", spec.name,
       lacks_disks ? "replicated" : "protected", describe_ports(spec), status.record.primary.host,

@@ -118,10 +118,6 @@ std::vector<std::string> remarks(const WorkloadStatus& status, double unix_now) 
     lines.push_back(report.reason + cpu_advice(report.reason, "run ccr set " + status.record.spec.name));
   if (status.record.spec.survives_rack && status.is_releasing() && status.survives != Survival::kRack)
     lines.emplace_back("a rack's loss would stop it now: too few of its notaries are up in the others");
-  if (status.record.spec.survives_rack && status.is(State::kProtected) &&
-      std::ranges::count(witnesses_of(status), status.record.primary.host) > 0)
-    lines.emplace_back(
-        "only one witness is outside its rack: if that failed, replies would wait for a new one");
   if (!status.awaited.empty()) {
     lines.push_back(fmt::format("waits for {}; if that is in vain, see `ccr recover {} --dry-run`",
                                 fmt::join(status.awaited, ", "), status.record.spec.name));

@@ -53,7 +53,8 @@ CCR_JSON_FIELDS(UnusableCopy, id, host, path, problem, record)
 CCR_JSON_FIELDS(Cores, idle, stolen_share)
 CCR_JSON_FIELDS(OldNote, workload, author, generation, term, progress)
 CCR_JSON_FIELDS(HostReport, host, copies, stuck, unusable, stopgaps, last_records, old_notes, cores,
-                is_reading_stopgaps, unreadable_stopgaps, stopgap_files, can_fence, doubts_restarts)
+                is_reading_stopgaps, unreadable_stopgaps, stopgap_files, can_fence, doubts_restarts,
+                disk_shortfall)
 CCR_JSON_FIELDS(Extension, witness, stretches, least, dry_run, released)
 CCR_JSON_FIELDS(CopyDigest, host, role, digest, error)
 CCR_JSON_FIELDS(Verification, epoch, copies)

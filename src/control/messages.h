@@ -157,7 +157,7 @@ struct PrimaryReport {
   // few.
   bool is_protected_but_for_epochs() const {
     return state == State::kProtected || (ended && in_sync) ||
-           reason.starts_with(protocol::kLongEpochReason) || reason.ends_with(protocol::kNoThirdDiskReason);
+           reason.starts_with(protocol::kLongEpochReason) || protocol::lacks_only_room(reason);
   }
 };
 
@@ -226,6 +226,7 @@ struct HostReport {
   Cores cores{};
   bool can_fence = false;        // 0.5.0 cannot, as a notary or for a copy
   bool doubts_restarts = false;  // as copy::RestartDoubts does. No host that calls itself 0.5.0 does
+  uint64_t disk_shortfall = 0;   // by which its disk is too small for its witnesses' full load
 
   bool has_copies() const { return !copies.empty() || !stuck.empty(); }
 };

@@ -21,6 +21,8 @@ constexpr Duration kAnswerTime = 300ms;
 constexpr uint64_t kSimilarStandbys = 4;
 constexpr Duration kTurnInterval = 200ms;  // at most
 constexpr Duration kTurnLimit = 2s;        // by then the primary may have a more urgent need
+constexpr Duration kMassStart = 3s;        // stretched, less itself: 46 s for 400 workloads on 420 hosts
+const Time kStarted = Clock::now();
 
 // Hosts that this process could not reach lately. They go last, so that only one chooser waits for each. So
 // does the rest of a rack in which two are silent, since it may have failed as one.
@@ -28,10 +30,19 @@ class SilentHosts {
  public:
   void note(const HostInfo& host, const Error& error) {
     const std::lock_guard lock(mutex_);
-    if (error.code == EHOSTUNREACH) silences_[host.address] = {host.rack, Clock::now() + kMemory};
+    if (error.code == EHOSTUNREACH) silences_[host.address] = {host.rack, host.boot, Clock::now() + kMemory};
+  }
+
+  void forgive_restarted(std::span<const HostInfo> listed) {
+    const std::lock_guard lock(mutex_);
+    for (const HostInfo& host : listed) {
+      const auto found = silences_.find(host.address);
+      if (found != silences_.end() && found->second.boot != host.boot) silences_.erase(found);
+    }
   }
 
   void move_last(std::span<HostInfo> hosts) {
+    forgive_restarted(hosts);
     const std::lock_guard lock(mutex_);
     std::erase_if(silences_, [now = Clock::now()](const auto& one) { return one.second.until <= now; });
     std::multimap<int, HostInfo> ordered;
@@ -50,6 +61,7 @@ class SilentHosts {
  private:
   struct Silence {
     std::string rack;
+    protocol::BootId boot;
     Time until;
   };
   static constexpr Duration kMemory = 10s;  // outlasts a dead host's registration
@@ -154,9 +166,11 @@ Result<protocol::Member> offer_until_its_turn(const Ranking& ranking, const net:
 // copy that must keep out of some.
 Result<Ranking> rank_first_choices(directory::Directory& directory, const Need& need, Duration max_age) {
   const bool leaves_rack = !racks_to_avoid(need).empty();
-  if (need.spec.rack.empty() || (!leaves_rack && silent_hosts().doubts(need.spec.rack))) return Ranking{};
+  if (need.spec.rack.empty()) return Ranking{};
   const std::vector<HostInfo> hosts =
       CCR_TRY(leaves_rack ? directory.hosts_nearby(max_age) : directory.hosts(need.spec.rack, max_age));
+  silent_hosts().forgive_restarted(hosts);
+  if (!leaves_rack && silent_hosts().doubts(need.spec.rack)) return Ranking{};
   const std::string& named = preferred_host(need.spec, eventual_role(need));
   const bool lacks_named = !named.empty() && std::ranges::count(hosts, named, &HostInfo::name) == 0;
   if (lacks_named && (max_age > 0s || !CCR_TRY(directory.hosts_named({named})).empty())) return Ranking{};
@@ -164,6 +178,16 @@ Result<Ranking> rank_first_choices(directory::Directory& directory, const Need& 
   std::erase_if(ranking.hosts, [&](const HostInfo& host) { return drawbacks(host, need).stands_in; });
   ranking.is_of_one_rack = !leaves_rack;
   return ranking;
+}
+
+// A host that has just started may be one of a whole fleet that has, so it makes do with the racks nearby.
+Result<Ranking> rank_last_resort(directory::Directory& directory, const Need& need, Duration max_age) {
+  if (Clock::now() - kStarted < directory.etcd().stretch(kMassStart) - kMassStart) {
+    const protocol::Record named{.spec = need.spec, .primary = {.host = need.wanted}};
+    Ranking nearby = rank_hosts(CCR_TRY(directory.hosts_around(named, max_age)), need, random_id());
+    if (!nearby.hosts.empty() || !directory.has_turn_to_read_all()) return nearby;
+  }
+  return rank_hosts(CCR_TRY(directory.hosts("", max_age)), need, random_id());
 }
 
 // The hosts other than `self` that could keep a copy, by how likely they are to answer.
@@ -188,7 +212,7 @@ Result<protocol::Member> place(directory::Directory& directory, const net::Secur
   Result<protocol::Member> placed = offer_until_its_turn(
       CCR_TRY(rank_first_choices(directory, need, max_age)), security, need, program, stop);
   if (!placed && placed.error().code != EBUSY) {
-    const Ranking everywhere = rank_hosts(CCR_TRY(directory.hosts("", max_age)), need, random_id());
+    const Ranking everywhere = CCR_TRY(rank_last_resort(directory, need, max_age));
     placed = offer_until_its_turn(everywhere, security, need, program, stop);
   }
   if (placed) vain_searches().end(need);

@@ -68,6 +68,8 @@ int rank_by_past(const HostInfo& host, const Need& need) {
 std::string obstacle(const HostInfo& host, const Need& need) {
   const uint64_t size = need.any_disk_with.value_or(need.spec.image_bytes);
   if (std::ranges::count(need.shunned, host.name) > 0) return kShunned;
+  if (std::ranges::count(racks_to_avoid(need), host.rack) > 0)
+    return "its rack has the primary or the other witness";
   if (std::ranges::count(need.avoid, host.name) > 0) return "another copy is there";
   if (host.roles.empty() || (!host.has_role(need.role) && !can_stand_in(host, need) && !need.any_disk_with)) {
     return fmt::format("no {} role", name_of(need.role));
@@ -78,8 +80,6 @@ std::string obstacle(const HostInfo& host, const Need& need) {
     return need.spec.has_address() ? "it runs ccr 0.5, which knows no address"
                                    : "it runs ccr 0.5, which knows neither --survive rack nor --publish";
   if (need.spec.survives_rack && host.rack.empty()) return "it has no --rack";
-  if (std::ranges::count(racks_to_avoid(need), host.rack) > 0)
-    return "its rack has the primary or the other witness";
   if (std::string why = host.why_not_serve(need.spec); need.role != Role::kWitness && !why.empty())
     return why;
   if (host.draining && !need.any_disk_with) return "draining";

@@ -7,6 +7,7 @@
 #include "base/hash.h"
 #include "base/surge.h"
 #include "copy/standby_driver.h"
+#include "directory/etcd.h"
 #include "notary/roster.h"
 
 namespace ccr::copy {
@@ -272,7 +273,9 @@ std::weak_ptr<void> Copy::rest() {
 
 void Copy::tend_rest(Time now) {
   if (!node_->rests()) rest_.reset();
-  node_->put_off_polls(node_->rests() && lookups_.is_put_off(now));
+  // In a small fleet, those of a busy copy also show at once that etcd has become slow.
+  const bool is_large_fleet = services_.directory.etcd().stretch(1s) > 1s;
+  node_->put_off_polls((node_->rests() || is_large_fleet) && lookups_.is_put_off(now));
   if (awaiting_round_.empty() || (primary() != nullptr && primary()->presumed_status(now))) return;
   for (const net::Task& task : std::exchange(awaiting_round_, {})) task();
 }

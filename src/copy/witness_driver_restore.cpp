@@ -28,7 +28,11 @@ Result<protocol::Member> find_host(Services& services, control::Need need,
   Result<protocol::Member> placed = place();
   const auto has_spare = [&](const auto& host) { return host.has_old_image(need.spec.id); };
   if (placed) return placed;
-  if (std::ranges::any_of(CCR_TRY(services.directory.recent_hosts()), has_spare)) {
+  directory::Directory& directory = services.directory;
+  if (std::ranges::any_of(
+          CCR_TRY(directory.has_turn_to_read_all() ? directory.recent_hosts()
+                                                   : directory.hosts_around({.spec = need.spec}, {})),
+          has_spare)) {
     const std::shared_ptr<witness::Store> store = source.lock();
     if (!store) return placed;
     need.source_progress = CCR_TRY(rehearse(*store, index));

@@ -68,7 +68,8 @@ std::vector<Json> is_unchanged(const std::string& name, int64_t revision) {
 
 // Each does nothing if another workload has it by now.
 Json erase_record(const Spec& spec) {
-  const std::vector<Json> erase(1, txn::erase(keys::kWorkloads + spec.name));
+  std::vector<Json> erase(1, txn::erase(keys::kWorkloads + spec.name));
+  if (!spec.rack.empty()) erase.push_back(txn::erase(keys::rack_records(spec.rack) + spec.name));
   Json erasure = txn::nested({is_version_below(spec, UINT64_MAX), erase});
   for (const uint64_t format : {kNotarisedFormat, kAddressFormat})
     erasure = txn::nested(
@@ -83,7 +84,11 @@ Json erase_claims(const Spec& spec) {
 }
 
 std::vector<Json> put_record(const Record& record) {
-  return {txn::put(keys::kWorkloads + record.spec.name, record_value(record)), mark_changed()};
+  const Spec& spec = record.spec;
+  const std::string value = record_value(record);
+  std::vector<Json> puts{txn::put(keys::kWorkloads + spec.name, value), mark_changed()};
+  if (!spec.rack.empty()) puts.push_back(txn::put(keys::rack_records(spec.rack) + spec.name, value));
+  return puts;
 }
 
 // Writes the record if the conditions hold, and ends with lookup_reads() either way.
@@ -175,7 +180,7 @@ Result<std::unique_ptr<Directory>> Directory::open(const Config& config,
 }
 
 Directory::Directory(std::unique_ptr<Etcd> etcd)
-    : etcd_(std::move(etcd)), host_lists_(std::make_unique<HostLists>(*etcd_)) {}
+    : etcd_(std::move(etcd)), host_lists_(std::make_unique<HostLists>(*etcd_)), place_in_line_(random_id()) {}
 Directory::~Directory() = default;
 
 Result<Lookup> Directory::lookup(const std::string& name, WorkloadId id) {
@@ -184,8 +189,10 @@ Result<Lookup> Directory::lookup(const std::string& name, WorkloadId id) {
 }
 
 Result<Lookup> Directory::lookup_if_writable(const std::string& name, WorkloadId id) {
-  return look_up_by(*etcd_, name, id,
-                    [&] { return etcd_->read_if_writable(lookup_reads(name, id), Urgency::kFailover); });
+  const Duration slack = etcd_->stretch(WriteProof::kInterval) - WriteProof::kInterval;  // a Contact has none
+  return look_up_by(*etcd_, name, id, [&] {
+    return etcd_->read_if_writable(lookup_reads(name, id), Urgency::kFailover, slack);
+  });
 }
 
 Result<Lookup> Directory::swap(const Record& record, int64_t expected_revision) {

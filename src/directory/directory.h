@@ -12,11 +12,10 @@
 //
 // A daemon renews its lease every 1.5 s, and checks its entry every 10 s. A host never watches: it looks up
 // its copies' records every 3 s, or every second while their peers are silent. It reads `probe` when a report
-// depends on a standby of its. A gateway watches the records, and reads `changed` every 200 ms, or every
-// 20 ms while clients wait; it fetches all records once a minute, and its draining mark every second. In a
-// large fleet, Etcd::stretch lengthens the intervals of whoever is idle.
-// Look-ups and swaps are repeated at the next member after 50 ms, or later if etcd has been slow, and other
-// requests after 300 ms.
+// depends on a standby of its. A gateway watches its racks' records, and reads `changed` every 200 ms, or
+// every 20 ms while clients wait; it fetches all records once a minute, and its draining mark every second.
+// In a large fleet, Etcd::stretch lengthens those intervals. Look-ups and swaps are repeated at the next
+// member after 50 ms, or later if etcd has been slow, and other requests after 300 ms.
 #pragma once
 
 #include <algorithm>
@@ -105,8 +104,10 @@ class Directory {
   // Calls back on this thread until `stop`: once with every record as soon as etcd answers, even if there
   // are none, and then with what changed. Outlasts any failure of etcd. A workload is removed only if it is
   // deleted or set aside. Whenever `is_urgent` says so, it checks at once that its watch has missed nothing.
+  // Given `racks`, it may leave out the workloads of all others.
   void follow_workloads(const std::function<void(const WorkloadChanges&)>& callback,
-                        const std::stop_token& stop, const std::function<bool()>& is_urgent = {});
+                        const std::stop_token& stop, const std::function<bool()>& is_urgent = {},
+                        const std::vector<std::string>& racks = {});
 
   // Those whose Registration is alive, by name. etcd sends only what has changed since this process last
   // asked, and with no `max_age` the answer is as fresh as any read. All, unless a rack is given.
@@ -115,6 +116,11 @@ class Directory {
   Result<std::vector<HostInfo>> recent_hosts();
   // In a large fleet, only those of this host's rack and of a few that follow it. Otherwise all.
   Result<std::vector<HostInfo>> hosts_nearby(Duration max_age = {});
+  // Those nearby, those of the record's rack, and those that it or its spec names.
+  Result<std::vector<HostInfo>> hosts_around(const protocol::Record& record, Duration max_age);
+  // Whether a daemon may read all hosts or all records. After a power cut all of a large fleet would, so each
+  // waits for a turn, which comes within some seconds of its start.
+  bool has_turn_to_read_all() const;
   bool has_racks_nearby();                     // so that is not all
   void set_own_rack(const std::string& rack);  // before any other thread calls
   Result<std::vector<HostInfo>> hosts_named(const std::vector<std::string>& names);  // in that order
@@ -139,6 +145,8 @@ class Directory {
   std::unique_ptr<Etcd> etcd_;
   std::unique_ptr<HostLists> host_lists_;
   std::optional<net::Security> secret_;
+  const Time opened_ = Clock::now();
+  const uint64_t place_in_line_;
 };
 
 }  // namespace ccr::directory

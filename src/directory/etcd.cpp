@@ -357,8 +357,8 @@ Result<TxnResult> Etcd::read_as_write(std::vector<Json> gets, Urgency urgency) {
   return tl::unexpected(error);
 }
 
-Result<TxnResult> Etcd::read_if_writable(std::vector<Json> gets, Urgency urgency) {
-  if (proof_.claim(Clock::now())) return prove_writes(std::move(gets), urgency);
+Result<TxnResult> Etcd::read_if_writable(std::vector<Json> gets, Urgency urgency, Duration slack) {
+  if (proof_.claim(Clock::now(), slack)) return prove_writes(std::move(gets), urgency);
   TxnResult result = CCR_TRY(read(std::move(gets), urgency));
   CCR_TRY(proof_.verdict());
   return result;

@@ -50,7 +50,7 @@ class Etcd {
   // a write's path, through the quota, the alarms and a majority's disks, but stores nothing.
   Result<TxnResult> read_as_write(std::vector<Json> gets, Urgency urgency = Urgency::kRoutine);
   // Fails while writes do. Of all of a process's calls, WriteProof picks those that are a read_as_write().
-  Result<TxnResult> read_if_writable(std::vector<Json> gets, Urgency urgency);
+  Result<TxnResult> read_if_writable(std::vector<Json> gets, Urgency urgency, Duration slack = {});
   Result<> check_writes() const { return proof_.verdict(); }  // as last tried; does not block
   bool has_slow_writes() const { return proof_.is_slow(); }   // likewise
   // For a daemon, now and then: logs strays, looks for a restore, and tries a write if none was tried lately.

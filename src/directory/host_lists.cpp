@@ -86,7 +86,7 @@ Result<HostLists::Lists> HostLists::current(const std::vector<std::string>& rack
   lock.unlock();
   const std::lock_guard turn(turns->mutex);
   // Nobody waits twice for an etcd that does not answer.
-  if (turns->asked > oldest || (turns->asked != Time() && !turns->outcome)) return turns->outcome;
+  if (turns->asked != Time() && (turns->asked > oldest || !turns->outcome)) return turns->outcome;
   turns->asked = Clock::now();
   turns->outcome = refresh(racks, kept());
   if (turns->outcome && std::ranges::count(*turns->outcome, nullptr) > 0)

@@ -19,6 +19,7 @@ inline const std::string kRestored = "/ccr/restored";  // see restores.h
 inline const std::string kHosts = "/ccr/hosts/";
 inline const std::string kHostsListed = "/ccr/hosts-listed";  // see hosts_listed.h
 inline const std::string kRacks = "/ccr/racks/";
+inline const std::string kRackRecords = "/ccr/rack-records/";  // only watched, and never trusted alone
 inline const std::string kGateways = "/ccr/gateways/";
 inline const std::string kDraining = "/ccr/draining/";
 inline const std::string kPorts = "/ccr/ports/";
@@ -31,6 +32,7 @@ inline std::string dry_run(protocol::WorkloadId id) { return fmt::format("/ccr/d
 inline std::string claimant(protocol::WorkloadId id) { return fmt::format("/ccr/claimants/{:016x}", id); }
 inline std::string files(protocol::WorkloadId id) { return fmt::format("{}{:016x}", kFiles, id); }
 inline std::string rack(const std::string& name) { return kRacks + name + "/"; }
+inline std::string rack_records(const std::string& rack) { return kRackRecords + rack + "/"; }
 inline std::string namesakes(const std::string& gateway) { return kGateways + gateway + "/"; }
 inline std::string namesake(const std::string& gateway, protocol::GatewayId id) {
   return fmt::format("{}{:016x}", namesakes(gateway), id);

@@ -11,6 +11,7 @@ namespace ccr::directory {
 namespace {
 
 constexpr Duration kRecent = 300ms;
+constexpr Duration kTurns = 1500ms;         // stretched, less itself: 23 s for 400 workloads on 420 hosts
 constexpr size_t kMostNamesInOneRead = 60;  // etcd allows 128 steps
 
 }  // namespace
@@ -25,6 +26,26 @@ Result<std::vector<HostInfo>> Directory::recent_hosts() {
 
 Result<std::vector<HostInfo>> Directory::hosts_nearby(Duration max_age) {
   return host_lists_->read_nearby(max_age);
+}
+
+Result<std::vector<HostInfo>> Directory::hosts_around(const protocol::Record& record, Duration max_age) {
+  std::vector<HostInfo> hosts = CCR_TRY(hosts_nearby(max_age));
+  if (!has_racks_nearby()) return hosts;
+  const protocol::Spec& spec = record.spec;
+  if (std::ranges::count(hosts, spec.rack, &HostInfo::rack) == 0 && !spec.rack.empty())
+    std::ranges::move(CCR_TRY(this->hosts(spec.rack, max_age)), std::back_inserter(hosts));
+  std::set<std::string> names{spec.preferred_primary, spec.preferred_standby, spec.preferred_witness};
+  for (const protocol::Member& member : record.members()) names.insert(member.host);
+  names.erase("");
+  for (const HostInfo& host : hosts) names.erase(host.name);
+  std::ranges::move(CCR_TRY(hosts_named({names.begin(), names.end()})), std::back_inserter(hosts));
+  std::ranges::sort(hosts, {}, &HostInfo::name);
+  return hosts;
+}
+
+bool Directory::has_turn_to_read_all() const {
+  const Duration turns = etcd_->stretch(kTurns) - kTurns;
+  return Clock::now() - opened_ >= Duration(place_in_line_ % 1000 * turns.count() / 1000);
 }
 
 bool Directory::has_racks_nearby() { return host_lists_->has_racks_nearby(); }

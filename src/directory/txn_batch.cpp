@@ -45,6 +45,7 @@ std::optional<std::string> swapped_key(const Txn& transaction) {
   for (const Json& step : transaction.then) {
     if (!is_read(step)) written.push_back(key_put_by(step));
   }
+  std::erase_if(written, [](const std::string& key) { return key.starts_with(keys::kRackRecords); });
   const bool is_swap = std::erase(written, keys::kChanged) == 1 && written.size() == 1 &&
                        !written[0].empty() && std::ranges::all_of(transaction.otherwise, is_read);
   return is_swap ? std::optional(written[0]) : std::nullopt;

@@ -2,9 +2,11 @@
 
 namespace ccr::directory {
 
-Watch::Watch(const Etcd& etcd, size_t member, const std::string& prefix, int64_t after_revision)
+Watch::Watch(const Etcd& etcd, size_t member, const std::vector<std::string>& prefixes,
+             int64_t after_revision)
     : member_(member), session_(etcd.config()) {
-  session_.post(etcd.url(member, "watch"), txn::watch_request(prefix, after_revision).dump(), 0);
+  for (const std::string& prefix : prefixes)
+    session_.post(etcd.url(member, "watch"), txn::watch_request(prefix, after_revision).dump(), 0);
 }
 
 Result<std::vector<KeyChange>> Watch::wait(Time deadline) {

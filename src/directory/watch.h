@@ -1,4 +1,4 @@
-// One watch on a prefix at one member of etcd, on a connection of its own. etcd sends the changes in order
+// A watch at one member of etcd, with a connection for each prefix. etcd sends a prefix's changes in order
 // and without a gap, but may do so late or never. One thread uses it.
 #pragma once
 
@@ -8,7 +8,7 @@ namespace ccr::directory {
 
 class Watch {
  public:
-  Watch(const Etcd& etcd, size_t member, const std::string& prefix, int64_t after_revision);
+  Watch(const Etcd& etcd, size_t member, const std::vector<std::string>& prefixes, int64_t after_revision);
 
   // Returns once something has changed, or at `deadline`. After an error, such as a compaction, it is over.
   Result<std::vector<KeyChange>> wait(Time deadline);

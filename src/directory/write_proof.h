@@ -14,10 +14,11 @@ class WriteProof {
   static constexpr Duration kIntervalIfRefused = 400ms;  // a takeover waits for the end of that to show
   static constexpr Duration kSlow = 650ms;               // for a failover's swap
 
-  // If true, the caller must try a write and report(). One caller in each interval gets that.
-  bool claim(Time now) {
+  // If true, the caller must try a write and report(). One caller in each interval gets that, or while
+  // all is well, in each interval and `slack`.
+  bool claim(Time now, Duration slack = {}) {
     const std::lock_guard lock(mutex_);
-    if (now < due_) return false;
+    if (now - (verdict_ && !is_slow_ && due_ != Time() ? slack : 0ns) < due_) return false;
     due_ = Time::max();
     claimed_at_ = now;
     return true;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <fstream>
+#include <ranges>
 
 #include "base/file.h"
 #include "base/hash.h"
@@ -184,8 +185,12 @@ class Gateway {
 
   Result<> start_followers() {
     workload_follower_ = CCR_TRY(start_thread([this](const std::stop_token& stop) {
-      directory_.follow_workloads(std::bind_front(&Gateway::on_workloads, this), stop,
-                                  [this] { return wants_recheck_.exchange(false); });
+      std::vector<std::string> racks;
+      for (const auto& rack : options_.rack | std::views::split(','))
+        racks.emplace_back(rack.begin(), rack.end());
+      directory_.follow_workloads(
+          std::bind_front(&Gateway::on_workloads, this), stop,
+          [this] { return wants_recheck_.exchange(false); }, racks);
     }));
     mark_follower_ = CCR_TRY(start_thread([this](const std::stop_token& stop) {
       while (sleep_unless_stopped(std::min(directory_.etcd().stretch(kMarkInterval), kLongestMarkInterval),
@@ -223,15 +228,28 @@ class Gateway {
 
   // Not on the main thread, since it may wait for etcd.
   void judge_reach() {
-    if (const std::lock_guard lock(reach_mutex_); reach_.missed.empty()) return;
-    const Result<Listings> listed = [this]() -> Result<Listings> {
-      Listings listings{CCR_TRY(directory_.recent_hosts())};
-      listings.gateways = CCR_TRY(directory_.gateways());
-      return listings;
-    }();
-    const std::lock_guard lock(reach_mutex_);
-    const Result<> verdict = check_reach(reach_, listed);
-    options_.metrics->set_cut_off(verdict ? "" : verdict.error().message);
+    std::unique_lock lock(reach_mutex_);
+    const Reach reach = reach_;
+    lock.unlock();
+    if (reach.missed.empty()) return;
+    const Result<> verdict = check_reach(reach, read_listings(reach));
+    lock.lock();
+    if (!reach_.missed.empty()) options_.metrics->set_cut_off(verdict ? "" : verdict.error().message);
+  }
+
+  // Only what the verdict depends on, since in a power cut every gateway asks.
+  Result<Listings> read_listings(const Reach& reach) {
+    std::set<std::string> hosts;
+    for (const Reach::Missed& missed : reach.missed) hosts.insert(missed.host);
+    Listings listings{CCR_TRY(directory_.hosts_named({hosts.begin(), hosts.end()}))};
+    const bool may_any_run = std::ranges::any_of(listings.hosts, &directory::HostInfo::primaries);
+    if (!may_any_run || reach.reached.empty()) return listings;
+    if (const Time now = Clock::now(); now >= next_gateways_read_) {
+      other_gateways_ = CCR_TRY(directory_.gateways());
+      next_gateways_read_ = now + directory_.etcd().stretch(kMarkInterval) - kMarkInterval;
+    }
+    listings.gateways = other_gateways_;
+    return listings;
   }
 
   Result<bool> is_marked() const {
@@ -264,6 +282,8 @@ class Gateway {
   std::vector<protocol::WorkloadId> unconfirmed_;  // that the old process served
   std::mutex reach_mutex_;
   Reach reach_;
+  std::vector<directory::GatewayInfo> other_gateways_;  // these two are the mark follower's
+  Time next_gateways_read_{};
   std::jthread workload_follower_;
   std::jthread mark_follower_;
 };

@@ -299,7 +299,7 @@ std::optional<std::set<std::string>> Custody::programs_of_folders() const {
 // A host with no copy keeps the program of a workload that exists: the others' may be damaged.
 void Custody::remove_unused_programs() {
   Programs& programs = services_.programs;
-  if (programs.idle().empty()) return;
+  if (programs.idle().empty() || !services_.directory.has_turn_to_read_all()) return;
   const Result<std::vector<Lookup>> stored = services_.directory.list();
   if (!stored) return;
   std::optional<std::set<std::string>> needed = programs_of_folders();

@@ -13,6 +13,7 @@ constexpr Duration kLeastRest = 3s;  // doubles with each recent move
 constexpr int kMaxDoublings = 6;
 constexpr Duration kForgetMovesAfter = 10min;
 constexpr Duration kLongestLookInterval = 1min;
+constexpr Duration kLookFurtherAfter = 1min;
 constexpr int kMaxMovesUnderWay = 2;
 
 bool takes_any_role(const Options& options) {
@@ -59,13 +60,14 @@ bool Homing::is_due(const control::CopyReport& report, Time now) {
     watch.next_look = now + jittered(kLeastRest * (1 << std::min(watch.recent_moves, kMaxDoublings)));
   }
   // A long epoch does not end the rest, but a move would run it again.
-  const bool is_good_moment =
-      lacks_only_standby(report.record) || report.primary->state == control::State::kProtected;
+  const bool is_good_moment = lacks_only_standby(report.record) ||
+                              report.primary->state == control::State::kProtected ||
+                              report.primary->reason.ends_with(protocol::kNoThirdRackReason);
   return layout && now >= watch.next_look && is_good_moment;
 }
 
-// A workload that is in place costs one small read each time its copies change. Only the others list the
-// fleet, and less often the longer they have waited for room.
+// A workload that is in place costs one small read each time its copies change. The others list the hosts
+// around, less often the longer they have waited for room, and the fleet only once that has been long.
 Result<bool> Homing::look_at(const protocol::Record& record, Time now) {
   Watch& watch = watches_[record.spec.id];
   watch.next_look =
@@ -75,7 +77,9 @@ Result<bool> Homing::look_at(const protocol::Record& record, Time now) {
     watch.next_look = Time::max();
     return false;
   }
-  const std::vector<directory::HostInfo> hosts = CCR_TRY(services_.directory.recent_hosts());
+  const std::vector<directory::HostInfo> hosts =
+      CCR_TRY(now - watch.at_rest_since < kLookFurtherAfter ? services_.directory.hosts_around(record, {})
+                                                            : services_.directory.recent_hosts());
   const auto move =
       makes_way ? control::make_way_for_standby(record, hosts, random_())
                 : control::next_move(record, hosts, outreach_.out_of_reach(record.spec.id), random_());

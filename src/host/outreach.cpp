@@ -71,7 +71,7 @@ Result<bool> Outreach::move(const protocol::Record& record, Search& search, Time
   need.avoid = search.tried;
   for (const protocol::Member& member : record.members()) need.avoid.push_back(member.host);
   const control::Ranking ranking =
-      control::rank_hosts(CCR_TRY(services_.directory.recent_hosts()), need, random_id());
+      control::rank_hosts(CCR_TRY(services_.directory.hosts_around(record, {})), need, random_id());
   search.next_move = now + kLeastWait * (1 << std::min(search.moves, kMaxDoublings));
   if (ranking.hosts.empty()) {
     // One of those that were tried may have been mended since.

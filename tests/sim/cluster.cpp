@@ -157,7 +157,7 @@ bool Cluster::is_protected() {
   Copy* copy = holder(Role::kPrimary);
   if (copy == nullptr || copy->primary() == nullptr || copy->primary()->term() != record().term) return false;
   const Status status = copy->primary()->status(copy->machine().clock());
-  return status.state == Status::State::kProtected || status.reason.ends_with(kNoThirdDiskReason);
+  return status.state == Status::State::kProtected || lacks_only_room(status.reason);
 }
 
 bool Cluster::all_answered() const {

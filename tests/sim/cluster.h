@@ -96,7 +96,7 @@ class Cluster {
   Host& host_named(const std::string& name);
   std::vector<Host*> all_hosts();  // the notaries' too
   std::vector<Machine*> machines();
-  bool is_protected();  // or it lacks only a third disk, and the cluster has none
+  bool is_protected();  // or it lacks only a third disk or rack, and the cluster has none
   bool all_answered() const;
   bool remembers_version(uint64_t version);  // or a later one: some running copy does
   // A recorded copy, one more host, etcd and a gateway all work and reach each other, and the copy reaches

@@ -29,6 +29,7 @@ Lookup Etcd::snapshot() const {
 }
 
 void Etcd::lookup(Process& client, Reply reply) {
+  ++lookups;
   request(client, [] {}, std::move(reply));
 }
 

@@ -71,6 +71,17 @@ TEST_P(LostRack, ItOutlivesItsRackWhileAWitnessLags) {
   expect_back_unaided();
 }
 
+TEST_P(LostRack, WithOneWitnessOutsideItIsUnprotectedUntilAThirdRackHasRoom) {
+  const auto status = [&] { return leader().status(cluster.holder(Role::kPrimary)->machine().clock()); };
+  leave_one_witness_outside();
+  world.run_for(90s);
+  EXPECT_EQ(status().state, Status::State::kUnprotected);
+  EXPECT_THAT(status().reason, testing::HasSubstr("if " + witness_in("r1").machine.name() + " failed"));
+  set_room_in("r2", true);
+  EXPECT_TRUE(cluster.run_until([&] { return status().state == Status::State::kProtected; }, 20s));
+  EXPECT_EQ(witnesses_racks(), std::multiset<std::string>({"r1", "r2"}));
+}
+
 TEST_P(LostRack, RepliesWaitForTheLastWitnessOutside) {
   leave_one_witness_outside();
   set_room_in("r1", false);

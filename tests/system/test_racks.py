@@ -2,10 +2,12 @@
 
 import collections
 import json
+import socket
 
 import pytest
 from harness.control import Workload
 from harness.counters import Counters
+from harness.network import Segment, ip_of
 from harness.processes import program, run
 from harness.scope import Failure, wait_for
 
@@ -21,8 +23,9 @@ def racks_of(hosts):
     return collections.Counter(map(rack_of, hosts))
 
 
-def start(start_cluster, hosts=9, more=lambda index: [], **options):
+def start(start_cluster, hosts=9, more=lambda index: [], gateways=(), **options):
     flags = {f"host{index}": [f"--rack={'abc'[index % 3]}", *more(index)] for index in range(hosts)}
+    flags |= {f"gateway{index}": [f"--rack={racks}"] for index, racks in enumerate(gateways)}
     return start_cluster(hosts=hosts, flags=flags, **options)
 
 
@@ -73,7 +76,45 @@ def test_a_workload_outlives_its_rack_and_returns_to_it(start_cluster, by):
 
     cluster.die_silently("host0", "host3", "host6")
     clients.take_waits(PATIENCE)
-    await_protected(cluster, "its restore", lambda row: rack_of(row["primary"]) != "a")
+    row = await_row(cluster, "its restore", lambda row: row["reason"].endswith("in a third rack has room"))
+    assert row["state"] == "unprotected" and rack_of(row["primary"]) != "a"
+    cluster.repair()
+    await_protected(cluster, "its return", lambda row: (row["primary"], row["survives"]) == ("host0", "rack"))
+    clients.take_waits(PATIENCE)
+    cluster.control.verify("kv")
+
+
+def listens(cluster, gateway, port):
+    with socket.socket() as probe:
+        return probe.connect_ex((cluster.address(gateway), port)) == 0
+
+
+def test_a_gateway_serves_just_its_racks_also_through_the_loss_of_one(start_cluster):
+    cluster = start(start_cluster, gateways=["a,b", "c"])
+    ports = [PORT, PORT + 1, PORT + 2]
+    for index, rack in enumerate("abc"):
+        create(cluster, f"of-{rack}", ports[index], primary=f"host{index}", survive="rack")
+    assert [listens(cluster, "gateway0", port) for port in ports] == [True, True, False]
+    assert [listens(cluster, "gateway1", port) for port in ports] == [False, False, True]
+    clients = count(cluster, *ports[:2])
+    cluster.die_silently("host0", "host3", "host6")
+    clients.take_waits(PATIENCE)
+    assert not listens(cluster, "gateway1", PORT)
+    shown = json.loads(ccr(cluster, "status", "--rack", "b", "--hosts", "--json"))
+    assert [gateway["name"] for gateway in shown["gateways"]] == ["gateway0"]
+    ccr(cluster, "delete", "of-c", "--yes")
+    assert not listens(cluster, "gateway1", ports[2])
+
+
+def test_an_address_moves_to_another_rack_and_back_with_its_connections(start_cluster):
+    roles = "--roles=standby", "--roles=primary,witness"
+    cluster = start(start_cluster, more=lambda index: [roles[index < 6]], by_address=True, move_back=True)
+    address = Segment.address(0)
+    create(cluster, primary="host0", survive="rack", address=address)
+    clients = Counters(cluster.scope, [(ip_of(address), PORT)], 0.01)
+    cluster.die_silently("host0", "host3", "host6")
+    clients.take_waits(PATIENCE)
+    assert rack_of(await_row(cluster, "its restore", lambda row: row["state"] != "down")["primary"]) != "a"
     cluster.repair()
     await_protected(cluster, "its return", lambda row: (row["primary"], row["survives"]) == ("host0", "rack"))
     clients.take_waits(PATIENCE)

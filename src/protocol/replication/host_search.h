@@ -42,7 +42,8 @@ class HostSearch {
   void add_stand_in(const std::string& host) { stand_ins_.insert(host); }
   bool is_stand_in(const std::string& host) const { return stand_ins_.contains(host); }
 
-  std::string obstacle() const;  // why the last tries failed
+  std::string obstacle() const;                              // why the last tries failed
+  bool cannot_move_out() const { return cannot_move_out_; }  // by the last try
 
  private:
   enum class Step : uint8_t {
@@ -88,6 +89,7 @@ class HostSearch {
   Time own_disk_shunned_until_{};
   Time next_move_home_{};
   Duration move_home_interval_{};
+  bool cannot_move_out_ = false;
 
   std::string obstacle_;
   std::map<Step, std::string> refusals_;  // since a copy was last placed

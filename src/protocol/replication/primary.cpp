@@ -477,6 +477,7 @@ Status Primary::status(Time now) const {
   if (!reason && now < sought_until_)
     reason = "a gateway cannot reach the primary: its clients are not served";
   if (!reason) reason = shortfalls.why_short_of_disks();
+  if (!reason) reason = shortfalls.why_short_of_racks();
   return {.state = reason ? kUnprotected : kProtected, .reason = reason.value_or(""), .in_sync = true};
 }
 

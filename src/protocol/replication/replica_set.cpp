@@ -31,6 +31,11 @@ void drop_witness_beside_another(Followers& followers, Time now) {
   }
 }
 
+// As in a power cut, after which its host is back and empty, and the best place for the next.
+bool failed_before_this_term(const Follower& follower) {
+  return follower.member().role == Role::kStandby && !follower.has_reconciled();
+}
+
 }  // namespace
 
 ReplicaSet::ReplicaSet(const Context& context, Followers& followers, const Release& release,
@@ -193,7 +198,7 @@ void ReplicaSet::on_left(Follower& follower, const std::optional<Failure>& failu
     context_.environment.note(fmt::format("dropped {}: {}", describe(member), reason));
     if (failure) losses_[member.role] = fmt::format("{} was dropped: {}", member.host, reason);
   }
-  if (!failure) return;
+  if (!failure || failed_before_this_term(follower)) return;
   // A lost copy says little of this host's disk, which is the best place for the next.
   if (followers_.is_elsewhere(follower) || failure->kind == Failure::Kind::kLate)
     search_.on_failed(member, now);
@@ -274,7 +279,7 @@ void ReplicaSet::seek_recruit(Time now) {
       const bool lags_there = one.is_lagging() && !one.is_down() && !one.is_silent(now, kDropRecruitAfter);
       const bool has_failed = followers_.failure(one, now).has_value();
       if (lags_there || !has_failed) taken.push_back(one.member());
-      if (has_failed) failing.push_back(one.member().host);
+      if (has_failed && !failed_before_this_term(one)) failing.push_back(one.member().host);
     }
     search_.begin(current, taken, failing, now);
   }

@@ -50,6 +50,7 @@ class ReplicaSet {
   bool awaits_epoch_end() const;
   bool is_at_a_loss() const { return !is_resyncing() && !search_.obstacle().empty(); }
   bool has_no_fitter_host() const { return unfit_copies_.has_found_no_host(); }
+  bool has_no_third_rack() const { return search_.cannot_move_out(); }
   // Its entries reach no other host, though small messages do. So the fault seems to be this host's.
   bool sends_into_a_hole(Time now) const;
 

@@ -180,4 +180,16 @@ std::optional<std::string> Shortfalls::why_short_of_disks() const {
                      *host, set.has_no_fitter_host() ? kNoThirdDiskReason : "");
 }
 
+// Where two are, one is outside the standby's rack too.
+std::optional<std::string> Shortfalls::why_short_of_racks() const {
+  if (!context.record().spec.survives_rack) return std::nullopt;
+  Cover cover(context.record(), context.environment.shared_disks());
+  const std::vector<Member> witnesses = context.record().witnesses();  // the cover keeps views of them
+  for (const Member& witness : witnesses) cover.add(witness);
+  if (cover.outside_witnesses == kWitnesses) return std::nullopt;
+  return fmt::format("only one other rack has a witness: if {} failed, replies would wait for a new one{}",
+                     cover.outside_host,
+                     set.has_no_third_rack() ? kNoThirdRackReason : set.describe_repair());
+}
+
 }  // namespace ccr::protocol

@@ -11,8 +11,12 @@ inline constexpr std::string_view kLongEpochReason = "the guest's epoch is very 
 // Begins the reason of one whose standby should be on another host.
 inline constexpr std::string_view kMissedStandbyReason = "a gateway cannot reach standby ";
 
-// Ends the reason of one that lacks nothing else, and that no move can help.
+// These end the reason of one that lacks nothing else, and that no move can help.
 inline constexpr std::string_view kNoThirdDiskReason = ", and no host with a third disk has room";
+inline constexpr std::string_view kNoThirdRackReason = ", and no host in a third rack has room";
+inline bool lacks_only_room(std::string_view reason) {
+  return reason.ends_with(kNoThirdDiskReason) || reason.ends_with(kNoThirdRackReason);
+}
 
 inline constexpr std::string_view kPrimaryLacksEtcdReason =
     "the primary cannot use etcd: if a replica failed, replies would wait for a failover";
@@ -31,6 +35,7 @@ struct Shortfalls {
   std::optional<std::string> why_slow() const;
   std::optional<std::string> why_unable_to_swap() const;
   std::optional<std::string> why_short_of_disks() const;
+  std::optional<std::string> why_short_of_racks() const;
 
   const Context& context;
   const Followers& followers;

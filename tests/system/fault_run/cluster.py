@@ -41,12 +41,13 @@ class Cluster:
         overcommit=True, log_limit="16MiB", notaries=NOTARIES, disk_size=DISK_SIZE, gateway_folders=False,
         by_address=False,
     ):
-        """With `disks` each host has a file system to itself. `flags` has more flags for some hosts.
+        """With `disks` each host has a file system to itself. `flags` has more flags for some daemons.
 
         With `clocks` each host has a wall clock to itself, and those in it start that many seconds ahead.
         Hosts that are only notaries, notary0 and so on, make up for fewer hosts than `notaries`.
         With `by_address` there is no gateway, and the caller shares a segment with the hosts.
         """
+        flags = flags or {}
         self.scope = scope
         self.binaries = binaries
         self.logs = logs
@@ -72,7 +73,8 @@ class Cluster:
         self.control = Control(program(binaries, "ccr"), etcd.urls, secret)
         for name in self.gateways:
             folder = [f"--data={self.folder(name)}"] if gateway_folders else []
-            self._start("gateway", name, "--bind", self.network.add(name).address, *folder)
+            bind = ["--bind", self.network.add(name).address]
+            self._start("gateway", name, *bind, *folder, *flags.get(name, []))
         self.disks = {
             name: Disk(scope, self.data / name, disk_size) for name in self.hosts + self.notaries if disks
         }
@@ -90,7 +92,7 @@ class Cluster:
                 *([f"--client-device={Segment.DEVICE}"] if has_device else []),
                 *(["--overcommit"] if overcommit else []),
                 *([] if move_back else ["--no-move-back"]),
-                *(flags or {}).get(name, []),
+                *flags.get(name, []),
             )
         for disk in self.disks.values():
             scope.callback(disk.resume)  # a process that waits for a frozen disk cannot be killed

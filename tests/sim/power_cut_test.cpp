@@ -1,0 +1,33 @@
+// What one workload does after a power cut, all of a fleet's do at once.
+#include "tests/sim/disk_scenario.h"
+
+namespace ccr::sim {
+namespace {
+
+class FleetsPowerCut : public DiskScenario {
+ protected:
+  FleetsPowerCut() : DiskScenario({.hosts = 6, .standby_host = "h1"}) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, FleetsPowerCut, kScenarioSeeds);
+
+TEST_P(FleetsPowerCut, TheStandbyReturnsToItsHost) {
+  ASSERT_EQ(record().any_standby()->host, cluster.shape.standby_host);
+  expect_to_outlive_a_power_cut();
+  EXPECT_EQ(record().any_standby()->host, cluster.shape.standby_host);
+}
+
+TEST_P(FleetsPowerCut, AWitnessThatIsBackBeforeItsNotariesLeavesEtcdAlone) {
+  cut_power();
+  for (Machine& gateway : cluster.gateway_machines) cluster.power_off(gateway);
+  cluster.start(witness->machine);
+  world.run_for(2s);
+  const int before = cluster.etcd.lookups;
+  world.run_for(5s);
+  EXPECT_LE(cluster.etcd.lookups - before, 6);
+  start_all();
+  EXPECT_TRUE(cluster.run_until([&] { return is_released_in(record().term); }, 4s));
+}
+
+}  // namespace
+}  // namespace ccr::sim
