@@ -52,6 +52,19 @@ TEST_P(SharedDisk, NoLogStandsInForAWitnessThatWasOnTheSameDisk) {
   expect_service();
 }
 
+// The dead standby stays in the record, since no swap can have a floor. It is not what replies wait for.
+TEST_P(SharedDisk, ARestoreOnOneDiskNamesThatAndGoesOnOnceAnotherHasRoom) {
+  cut_power();
+  share(primary, witness);
+  cluster.wipe(*standby);
+  standby->has_room_for_witness = false;
+  start_all();
+  world.run_for(10s);
+  expect_holding("waiting for a second disk, since witness");
+  mend_disks();
+  expect_back_unaided();
+}
+
 TEST_P(SharedDisk, WhileTheOnlyOtherDiskIsAwayRepliesWait) {
   share(primary, standby);
   cluster.power_off(witness->machine);

@@ -32,6 +32,7 @@ class SecondDisk {
   std::optional<std::string> indispensable_host(const Record& record) const;
   bool asks(const Follower& follower) const;                                 // to keep a stopgap log
   bool has_two_sound_witnesses() const { return has_two_sound_witnesses_; }  // as of the last tick
+  bool lacks_second_image() const { return lacks_second_image_; }  // likewise; no standby's log can help
 
  private:
   bool are_apart(const std::string& host, const std::string& other) const {
@@ -57,6 +58,7 @@ class SecondDisk {
   bool had_failed_log_ = false;
   bool asks_standby_ = false;
   bool has_two_sound_witnesses_ = false;
+  bool lacks_second_image_ = false;
   std::string witness_host_;  // where a log would be of no use
 };
 

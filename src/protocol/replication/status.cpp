@@ -72,7 +72,14 @@ std::optional<std::string> Shortfalls::why_holding() const {
     const std::string arbiter = awaited_arbiter();
     return "waiting for " + whom + (arbiter.empty() ? "" : ", and for " + arbiter) + set.describe_repair();
   };
+  // A failed standby stays in sync until two disks can do without it, and its return would not hasten that.
+  const bool needs_witness = followers.lacks_second_disk() && followers.has_backer(now);
+  const auto is_beside_the_point = [&](const Follower& one) {
+    return needs_witness && one.member().role == Role::kStandby &&
+           (set.second_disk().lacks_second_image() || followers.is_lost(one, now));
+  };
   for (const Follower& one : followers) {
+    if (is_beside_the_point(one)) continue;
     if (one.awaited() && (!one.within_lease(now) || now - one.progressed() >= kDropReplicaAfter / 2))
       return waiting_for(describe(one.member()));
   }
