@@ -61,7 +61,6 @@ In the simulator, a last witness that stalls pauses clients for just over 500 ms
 ## What is left
 
 - A full disk also counts as failed when it has no room for a dropped witness's copy beside its successor. The old one then goes first. Holding replies would not help: the image itself is on one disk for that fill, and the other choice is never to repair.
-- A takeover that sets the dead host's witness aside in its own swap sets a floor that is a sync ahead of the log. A power cut in those milliseconds, with the far witness's disk, needs `--force`, which then loses nothing. To wait for the log would add a sync to each failover, and the standby knows no lower floor that covers all replies.
 
 ## Wrong guesses
 

@@ -1,6 +1,7 @@
-# Bug 1206: a power cut just after a takeover, with the far witness lost, needs force (open)
+# Bug 1206: a power cut just after a takeover, with the far witness lost, needed force
 
-- **Found by:** the simulator, when [stopgap logs](../stopgap-logs.md#what-is-left) were built.
-- **Cause:** the takeover sets the dead host's witness aside, under a floor that only the far witness has on disk. The other witness has every reply, but nothing shows that. Force loses nothing.
-- **Weighed, and not built:** to await the standby's log before the swap adds a sync to every failover. To let `recover` lower the floor breaks W2, on which every restore relies.
-- **Test:** `Stopgaps.OpenBug1206*` is expected to fail.
+- **Found by:** the simulator, when [stopgap logs](../stopgap-logs.md) were built.
+- **Cause:** the takeover set the dead host's witness aside, under a floor that only the far witness had on disk. That broke W6. The other witness had every reply, but nothing showed that.
+- **Fix:** while the standby asks the far witness how far it is, it also writes those epochs to its stopgap log. It sets the floor only if both are done within 3 ms. Otherwise both witnesses stay, and a second swap sets one aside, as after a silence. The new primary needs that log before its first release anyway.
+- **Not chosen:** to let `recover` lower a takeover's floor. No record says which floor is one, and a second lost disk would then pass unnoticed.
+- **Test:** `Stopgaps.ATakeoversFloorIsOnTwoDisks`, which was the expected failure.

@@ -20,6 +20,8 @@ class Replica {
   void on_stored(Ticket ticket);
   void on_stall(Duration stall);
   void on_stopgap_written(Term term, const Result<>& outcome, Time now);
+  void fill_stopgap(Time now) { stopgap_.tick(*holding_, now); }  // though no primary asks for that
+  Index logged() const { return stopgap_.reach(*holding_); }
   void on_more_credit() { owes_data_ack_ |= reconciled_; }
   void on_store_failed(const std::string& reason, Refusal::Damage damage = Refusal::Damage::kNone);
   // It stays whole, with all that it has acknowledged, and its primary goes on without it.

@@ -41,6 +41,16 @@ bool Takeover::far_witness_has_all() const {
          answer_.stored >= last_whole_epoch().index;
 }
 
+bool Takeover::can_log() const {
+  const std::string& far = context_.record().replica(Role::kWitness)->host;
+  return replica_.holding()->doubled != 0 &&
+         !context_.environment.shared_disks().count_as_one(context_.self.host, far);
+}
+
+bool Takeover::second_disk_has_all() const {
+  return (can_log() ? replica_.logged() : replica_.holding()->doubled) >= last_whole_epoch().index;
+}
+
 Time Takeover::tick(bool primary_may_be_gone, Time now) {
   has_set_floor_ = forbids_acknowledging();
   if (!primary_may_be_gone || home_witness() == nullptr) {
@@ -48,6 +58,9 @@ Time Takeover::tick(bool primary_may_be_gone, Time now) {
     return Time::max();
   }
   asking_since_ = asking_since_.value_or(now);
+  if (can_log() && !second_disk_has_all()) replica_.fill_stopgap(now);
+  if (now - *asking_since_ < kAwaitWitnessFor && far_witness_has_all() && !second_disk_has_all())
+    return *asking_since_ + kAwaitWitnessFor;
   if (far_witness_has_all() || now - *asking_since_ >= kAskFor) return Time::max();
   if (now >= next_question_) {
     next_question_ = now + kQuestionInterval;
@@ -58,12 +71,14 @@ Time Takeover::tick(bool primary_may_be_gone, Time now) {
 }
 
 bool Takeover::awaits_witness(Time now) const {
-  return asking_since_ && now - *asking_since_ < kAwaitWitnessFor && !far_witness_has_all();
+  return asking_since_ && now - *asking_since_ < kAwaitWitnessFor &&
+         !(far_witness_has_all() && second_disk_has_all());
 }
 
 void Takeover::propose(bool primary_is_gone, Time now) {
   Record next = taken_over(context_.record(), context_.self);
-  if (const Member* home = home_witness(); primary_is_gone && home != nullptr && far_witness_has_all()) {
+  if (const Member* home = home_witness();
+      primary_is_gone && home != nullptr && far_witness_has_all() && second_disk_has_all()) {
     std::erase(next.replicas, *home);
     next.lagging.push_back(*home);
     next.floor = std::max(next.floor, last_whole_epoch());
