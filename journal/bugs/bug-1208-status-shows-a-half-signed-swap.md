@@ -1,6 +1,7 @@
-# Bug 1208: `status` may show a swap that is not sealed (open)
+# Bug 1208: `status` could show a swap that was not sealed
 
 - **Found by:** [reading](../recovery-with-notaries.md#two-old-suspicions).
-- **Cause:** it first asks only the host of the primary in etcd's record. If that is listed and silent, no time is left for those that know the parent. Nothing acts on what it shows.
-- **Weighed, and not built:** to ask all hosts of an unsettled record at once. That covers takeovers, but not a primary's own swaps.
-- **Test:** `HostsWord.OpenBug1208*` is expected to fail.
+- **Cause:** it first asks only the host of the primary in etcd's record. If that was listed and silent, no time was left for those that know the parent. Nothing acts on what it shows.
+- **Fix:** after such a silence it gives that record's other hosts and notaries 200 ms more.
+- **Not chosen:** to ask all hosts of an unsettled record at once. That covers takeovers, but not a primary's own swaps.
+- **Test:** `HostsWord.StatusShowsNoHalfSignedSwapThoughItsPrimaryIsSilent`, which was the expected failure.

@@ -16,6 +16,7 @@ namespace ccr::cli {
 namespace {
 
 constexpr Duration kAnswerLimit = 750ms;  // so that a rack's status takes under a second
+constexpr Duration kLastLimit = 200ms;    // once a silent host has used that up
 constexpr Duration kTurnOfAHost = 5ms;    // at most, since they are asked a few at a time
 constexpr size_t kManyHosts = 100;
 constexpr Duration kWatchInterval = 1s;
@@ -78,10 +79,24 @@ class Inquiry {
       for (const auto& [id, copy] : unlisted) look_into(copy.record);
       if (!unlisted.empty()) search(addresses_of(registered_));
     }
+    ask_past_silent_primaries(cluster, survey);
     return survey;
   }
 
  private:
+  // Only the others can tell whether etcd's record is sealed.
+  void ask_past_silent_primaries(const Cluster& cluster, Survey& survey) {
+    hosts_.clear();
+    notaries_.clear();
+    for (const protocol::Record& stored : chosen_) {
+      if (may_be_running(stored, survey.reports, registered_)) look_into(stored);
+    }
+    std::erase_if(notaries_, [&](const std::string& address) {
+      return survey.reports.contains(address) && !survey.reports.at(address);
+    });
+    survey.extend(cluster, hosts_, notaries_, kLastLimit);
+  }
+
   void look_into(const protocol::Record& record) {
     hosts_.merge(addresses_in(record));
     if (record.has_notaries()) notaries_.merge(all_addresses_in(record, registered_));

@@ -13,7 +13,6 @@
 #include "protocol/replication/succession.h"
 #include "tests/control/mock_host.h"
 #include "tests/directory/records.h"
-#include "tests/sim/open_bug.h"
 
 namespace ccr::testing {
 namespace {
@@ -85,7 +84,7 @@ TEST_F(HostsWord, StatusCallsASilentPrimaryDownOnlyOnceItsHostIsUnlisted) {
   EXPECT_EQ(must(exit_code_from(cli::status_command(), {"status", "--check"})), 2);
 }
 
-TEST_F(HostsWord, OpenBug1208StatusShowsAHalfSignedSwapWhosePrimaryIsSilent) {
+TEST_F(HostsWord, StatusShowsNoHalfSignedSwapThoughItsPrimaryIsSilent) {
   const Fd silent = must(net::listen_on(must(net::resolve({"127.0.0.1", 0}))));
   directory::HostInfo slow = roomy_host("slow");
   slow.address = net::local_address(silent.get()).text();
@@ -95,7 +94,7 @@ TEST_F(HostsWord, OpenBug1208StatusShowsAHalfSignedSwapWhosePrimaryIsSilent) {
   const protocol::Member successor{3, Role::kPrimary, slow.name, slow.address};
   must(etcd.directory->create(descended_from(record, taken_over(record, successor))));
   const cli::Overview overview = must(cli::take_overview({etcd.directory, security}, "", false));
-  sim::expect_broken(overview.workloads.at(0).record == record, "status shows the record that is in force");
+  EXPECT_TRUE(overview.workloads.at(0).record == record);
 }
 
 TEST_F(HostsWord, StatusSaysHoldingOnlyOnceThePrimaryKnowsThatItsRecordIsLost) {
