@@ -115,4 +115,13 @@ std::optional<Move> make_way_for_standby(const Record& record, const std::vector
   return move_to_any(rank_hosts(hosts, need_for(record, Role::kWitness), seed).hosts, Role::kWitness);
 }
 
+std::optional<Move> make_way_for_witness(const Record& record, const std::vector<HostInfo>& hosts,
+                                         uint64_t seed) {
+  std::vector<HostInfo> sure = hosts;
+  for (HostInfo& host : sure)
+    host.overcommit = false;  // the primary has tried those that only might have room
+  if (!rank_hosts(sure, need_for(record, Role::kWitness), seed).hosts.empty()) return std::nullopt;
+  return move_to_any(rank_hosts(hosts, need_for(record, Role::kStandby), seed).hosts, Role::kStandby);
+}
+
 }  // namespace ccr::control

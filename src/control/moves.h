@@ -35,5 +35,8 @@ std::optional<Move> next_move(const protocol::Record& record, const std::vector<
 // For a workload without a standby, if only its witness's host could take one.
 std::optional<Move> make_way_for_standby(const protocol::Record& record,
                                          const std::vector<directory::HostInfo>& hosts, uint64_t seed);
+// For one whose standby shares its host with the far witness, if no other host could take that.
+std::optional<Move> make_way_for_witness(const protocol::Record& record,
+                                         const std::vector<directory::HostInfo>& hosts, uint64_t seed);
 
 }  // namespace ccr::control

@@ -24,6 +24,17 @@ bool lacks_only_standby(const protocol::Record& record) {
   return record.replica(Role::kStandby) == nullptr && record.replica(Role::kWitness) != nullptr;
 }
 
+bool crowds_its_witness(const protocol::Record& record) {
+  const protocol::Member* standby = record.replica(Role::kStandby);
+  const protocol::Member* witness = record.replica(Role::kWitness);
+  return standby != nullptr && witness != nullptr && standby->host == witness->host;
+}
+
+// One replica may have the only host that would do for the other.
+bool may_need_to_make_way(const protocol::Record& record) {
+  return lacks_only_standby(record) || crowds_its_witness(record);
+}
+
 }  // namespace
 
 Homing::Homing(Services& services, Requests& requests, const Outreach& outreach)
@@ -50,7 +61,7 @@ bool Homing::is_due(const control::CopyReport& report, Time now) {
   watch.last_seen = now;
   if (now - watch.last_move > kForgetMovesAfter) watch.recent_moves = 0;
   const bool moves_back = services_.options.move_back && !takes_any_role(services_.options);
-  const bool may_move = lacks_only_standby(report.record)
+  const bool may_move = may_need_to_make_way(report.record)
                             ? report.primary->state == control::State::kUnprotected
                             : moves_back && report.primary->is_protected_but_for_epochs();
   const auto layout =
@@ -60,7 +71,7 @@ bool Homing::is_due(const control::CopyReport& report, Time now) {
     watch.next_look = now + jittered(kLeastRest * (1 << std::min(watch.recent_moves, kMaxDoublings)));
   }
   // A long epoch does not end the rest, but a move would run it again.
-  const bool is_good_moment = lacks_only_standby(report.record) ||
+  const bool is_good_moment = may_need_to_make_way(report.record) ||
                               report.primary->state == control::State::kProtected ||
                               report.primary->reason.ends_with(protocol::kNoThirdRackReason);
   return layout && now >= watch.next_look && is_good_moment;
@@ -72,7 +83,7 @@ Result<bool> Homing::look_at(const protocol::Record& record, Time now) {
   Watch& watch = watches_[record.spec.id];
   watch.next_look =
       now + jittered(std::clamp<Duration>((now - watch.at_rest_since) / 8, kLeastRest, kLongestLookInterval));
-  const bool makes_way = lacks_only_standby(record);
+  const bool makes_way = may_need_to_make_way(record);
   if (!makes_way && !control::is_out_of_place(record, CCR_TRY(services_.directory.hosts_of(record)))) {
     watch.next_look = Time::max();
     return false;
@@ -81,14 +92,17 @@ Result<bool> Homing::look_at(const protocol::Record& record, Time now) {
       CCR_TRY(now - watch.at_rest_since < kLookFurtherAfter ? services_.directory.hosts_around(record, {})
                                                             : services_.directory.recent_hosts());
   const auto move =
-      makes_way ? control::make_way_for_standby(record, hosts, random_())
-                : control::next_move(record, hosts, outreach_.out_of_reach(record.spec.id), random_());
+      crowds_its_witness(record) ? control::make_way_for_witness(record, hosts, random_())
+      : makes_way                ? control::make_way_for_standby(record, hosts, random_())
+                  : control::next_move(record, hosts, outreach_.out_of_reach(record.spec.id), random_());
   if (!move) return false;
   CCR_TRY(move->role == Role::kPrimary ? requests_.hand_primary_on(record.spec.id)
                                        : requests_.replace(record.spec.id, move->role, move->target, 0));
   watch = {.recent_moves = watch.recent_moves + 1, .last_seen = now, .last_move = now};
-  const std::string event = fmt::format("moving the {} {}, to {}", name_of(move->role),
-                                        makes_way ? "out of the standby's way" : "back", move->target);
+  const Role other = move->role == Role::kStandby ? Role::kWitness : Role::kStandby;
+  const std::string event =
+      fmt::format("moving the {} {}, to {}", name_of(move->role),
+                  makes_way ? fmt::format("out of the {}'s way", name_of(other)) : "back", move->target);
   spdlog::info("{}: {}", record.spec.name, event);
   std::ignore = services_.directory.add_event({record.spec.name, services_.options.name, event});
   return true;

@@ -53,6 +53,17 @@ TEST_F(Moves, TheSecondWitnessKeepsNoStandbyFromItsHost) {
   EXPECT_EQ(next(), (Move{Role::kStandby, "a1"}));
 }
 
+TEST_F(Moves, AStandbyLeavesTheOnlyHostForAWitnessAndStaysAway) {
+  place("a1", "a2", "a2");
+  record.spec.preferred_standby = "a2";
+  EXPECT_EQ(control::make_way_for_witness(record, hosts, 0), std::nullopt);
+  hosts = {host("a1"), host("a2"), host("b1")};
+  host("b1").disk_used = host("b1").disk_capacity;
+  EXPECT_EQ(control::make_way_for_witness(record, hosts, 0), (Move{Role::kStandby, "b1"}));
+  place("a1", "b1", "a2");
+  EXPECT_EQ(next(), std::nullopt);
+}
+
 TEST_F(Moves, AWitnessLeavesTheOnlyHostForAStandby) {
   place("a1", "as", "a2");
   record.replicas.erase(record.replicas.begin());

@@ -45,6 +45,15 @@ def test_a_witness_leaves_the_only_host_that_can_take_the_standby(start_cluster)
     store.count()
 
 
+def test_a_standby_leaves_the_only_host_with_room_for_the_far_witness(start_cluster):
+    cluster = start_cluster(hosts=4, flags={"host3": ["--disk=1MiB"]})
+    store = Counter(cluster)
+    cluster.kill(WITNESS)
+    row = store.wait_until_protected(without=WITNESS)
+    assert (row["standby"], row["witness"]) == ("host3", STANDBY)
+    store.count()
+
+
 def test_a_dropped_witness_makes_room_for_its_successor(start_cluster):
     cluster = start_tight(start_cluster, "--disk=100MiB")
     store = Counter(cluster)
