@@ -11,44 +11,54 @@ namespace ccr::copy {
 namespace {
 
 constexpr Duration kStalledRestoreAfter = 1min;  // without one read of the witness's disk
-constexpr uint64_t kReadingBytes = 32 * kMiB;    // for the decoders, and a witness in this process
-constexpr Duration kLongestWaitForTurn = 3s;     // since another's began or ended: that may have stalled
+constexpr uint64_t kDecodingBytes = 16 * kMiB;
+constexpr uint64_t kMostReadingBytes = 96 * kMiB;  // five segments of a log, or the blocks' buffers
+constexpr Duration kLongestWaitForTurn = 3s;       // since another's began or ended: that may have stalled
 
-// A restore's share of the host's memory. It blocks while others hold so much that not even `least` is left.
+// Those who share the host's memory for one kind of work. A witness's reading has a queue of its own, since
+// restores that hold their turns wait for it.
+struct Queue {
+  std::mutex mutex;
+  std::condition_variable ended;
+  int count = 0;
+  Time changed_at{};
+};
+
+// A restore may go on while the process exits.
+Queue& rebuilds() {
+  static auto* const queue = new Queue;
+  return *queue;
+}
+Queue& readings() {
+  static auto* const queue = new Queue;
+  return *queue;
+}
+
+// A share of that memory. It blocks while others hold so much that not even `least` is left.
 class Turn {
  public:
-  Turn(MemoryBudget& memory, uint64_t least, uint64_t most) {
-    std::unique_lock lock(all().mutex);
-    while (all().count > 0 && memory.book_buffers(0, least).bytes() < least &&
-           Clock::now() < all().changed_at + kLongestWaitForTurn)
-      all().ended.wait_until(lock, all().changed_at + kLongestWaitForTurn);
+  Turn(Queue& queue, MemoryBudget& memory, uint64_t least, uint64_t most) : queue_(queue) {
+    std::unique_lock lock(queue.mutex);
+    while (queue.count > 0 && memory.book_buffers(0, least).bytes() < least &&
+           Clock::now() < queue.changed_at + kLongestWaitForTurn)
+      queue.ended.wait_until(lock, queue.changed_at + kLongestWaitForTurn);
     booking_ = memory.book_buffers(least, most);
-    ++all().count;
-    all().changed_at = Clock::now();
+    ++queue.count;
+    queue.changed_at = Clock::now();
   }
   Turn(const Turn&) = delete;
   ~Turn() {
-    const std::scoped_lock lock(all().mutex);
+    const std::scoped_lock lock(queue_.mutex);
     booking_ = {};
-    --all().count;
-    all().changed_at = Clock::now();
-    all().ended.notify_all();
+    --queue_.count;
+    queue_.changed_at = Clock::now();
+    queue_.ended.notify_all();
   }
 
   uint64_t bytes() const { return booking_.bytes(); }
 
  private:
-  struct All {
-    std::mutex mutex;
-    std::condition_variable ended;
-    int count = 0;
-    Time changed_at{};
-  };
-  static All& all() {
-    static auto* const all = new All;  // a restore may go on while the process exits
-    return *all;
-  }
-
+  Queue& queue_;
   MemoryBudget::Booking booking_;
 };
 
@@ -108,8 +118,11 @@ RestoreRequest RestoreRequest::from_hello(const nlohmann::json& hello) {
 }
 
 Result<> send_restore(const std::stop_token& stop, net::BlockingLink link, witness::Store& store,
-                      protocol::Index index, uint64_t rebuild, std::atomic<int>& percent) {
+                      MemoryBudget& memory, protocol::Index index, uint64_t rebuild,
+                      std::atomic<int>& percent) {
   const std::stop_callback on_stop(stop, link.canceller());
+  const uint64_t reading_bytes = std::min(store.disk_bytes(), kMostReadingBytes);
+  const Turn turn(readings(), memory, reading_bytes, reading_bytes);
   resync::RestoreSender sender(link);
   RestorePace pace(sender, percent);
   if (rebuild == 0) {
@@ -129,10 +142,10 @@ Result<std::shared_ptr<resync::Rebuild>> rebuild_into(const std::shared_ptr<imag
   // A small guest's log is soon applied, whatever the buffers.
   const size_t most = std::clamp<size_t>(image->page_count() * kPageSize / 2, Rebuild::kLeastBufferBytes,
                                          Rebuild::kMostBufferBytes);
-  const auto turn =
-      std::make_shared<Turn>(memory, Rebuild::kLeastBufferBytes + kReadingBytes, most + kReadingBytes);
+  const auto turn = std::make_shared<Turn>(rebuilds(), memory, Rebuild::kLeastBufferBytes + kDecodingBytes,
+                                           most + kDecodingBytes);
   const auto has_room = [&memory, turn](uint64_t bytes) { return memory.has_room(bytes); };
-  return Rebuild::into(image, has_room, if_different, turn->bytes() - kReadingBytes);
+  return Rebuild::into(image, has_room, if_different, turn->bytes() - kDecodingBytes);
 }
 
 Result<protocol::Holding> fetch_restore(Services& services, const protocol::Member& witness,

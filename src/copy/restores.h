@@ -21,9 +21,10 @@ struct RestoreRequest {
   static RestoreRequest from_hello(const nlohmann::json& hello);  // throws as nlohmann::json does
 };
 
-// With a `rebuild` of 0, the witness applies its log itself.
+// With a `rebuild` of 0, the witness applies its log itself. It too may wait its turn for memory.
 Result<> send_restore(const std::stop_token& stop, net::BlockingLink link, witness::Store& store,
-                      protocol::Index index, uint64_t rebuild, std::atomic<int>& percent);
+                      MemoryBudget& memory, protocol::Index index, uint64_t rebuild,
+                      std::atomic<int>& percent);
 // Its buffers are booked for as long as it lives, and it may wait its turn for them.
 Result<std::shared_ptr<resync::Rebuild>> rebuild_into(const std::shared_ptr<image::Image>& image,
                                                       MemoryBudget& memory, resync::IfDifferent if_different);

@@ -80,8 +80,8 @@ void WitnessDriver::accept_restore(const RestoreRequest& request, net::Incoming 
                            store = disk_.store(), index = *index, hold = disk_.store()->hold(*index),
                            rebuild = disk_.has_failed_restore() ? 0 : request.rebuild,
                            percent = disk_.begin_restore(), mailbox = loop_.mailbox()]() mutable {
-    const Result<> sent =
-        send_restore(services.workers.stop_token(), std::move(link), *store, index, rebuild, *percent);
+    const Result<> sent = send_restore(services.workers.stop_token(), std::move(link), *store,
+                                       services.memory, index, rebuild, *percent);
     mailbox.post([this, sent] {
       disk_.end_restore(sent.has_value());
       if (!sent) on_restore_failed(sent.error());

@@ -35,11 +35,12 @@ class WitnessRestore : public testing::TestWithParam<uint64_t> {
   Result<> restore(const std::stop_token& stop, const std::function<void(net::BlockingLink&)>& receive) {
     const resync::Loopback loopback(receive);
     std::atomic<int> percent = 0;
-    return send_restore(stop, must(loopback.dial()), *store_, 1, GetParam(), percent);
+    return send_restore(stop, must(loopback.dial()), *store_, memory_, 1, GetParam(), percent);
   }
 
   const Path folder_ = std::filesystem::temp_directory_path() / fmt::format("ccr-restore-{:x}", random_id());
   std::unique_ptr<witness::Store> store_;
+  MemoryBudget memory_{kGiB, false};
 };
 
 INSTANTIATE_TEST_SUITE_P(ForAnOldHostAndANewOne, WitnessRestore, testing::Values(0, 1));
