@@ -6,5 +6,5 @@
 - **Fixed:** `WitnessSearch` asks every host that keeps witnesses. A host that is absent or silent, a copy that does not open, and any of those failed requests are a doubt, and a gap is accepted only without one, or after 30 s of them.
   Only time spent asking counts, so a frozen archiver does not use its patience up.
 - **Not chosen:** Waiting for ever keeps the whole trail if the host returns, but archives nothing meanwhile, and so loses more with the site.
-- **Price:** A cluster that has retired a host waits 30 s at each gap.
-- **Tests:** `test_a_new_archiver_waits_for_the_hosts_of_replaced_witnesses` and `test_a_successors_first_archiver_reads_its_replaced_witnesses`.
+- **Since:** [bug 6104](bug-6104-archive-gives-up-on-a-reboot.md) has removed the 30 s.
+- **Tests:** `test_an_archiver_waits_for_the_hosts_of_replaced_witnesses` and `test_a_successors_first_archiver_reads_its_replaced_witnesses`.

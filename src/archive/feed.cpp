@@ -12,10 +12,11 @@ constexpr size_t kMaxTransferSize = 32 * kMiB;
 
 }  // namespace
 
-CCR_JSON_FIELDS(ArchiverState, lag_us, conversion, problem, is_broken, claims, is_replaced)
+CCR_JSON_FIELDS(ArchiverState, lag_us, conversion, problem, is_broken, claims, is_replaced, generation, end)
+CCR_JSON_FIELDS(Coverage, generation, released, archived)
 CCR_JSON_FIELDS(PrimaryState, released, generation, now, has_served)
 CCR_JSON_FIELDS(WitnessState, checkpoint, has_merged_traffic, released, conversion, generation, version,
-                is_following, was_recorded, now, can_continue, progress, failed_check)
+                is_following, was_recorded, now, can_continue, progress, failed_check, is_pressed)
 
 Result<Json> Feed::exchange(const Json& request) {
   if (!link_) {
@@ -91,6 +92,8 @@ Result<std::optional<PrimaryState>> Feed::primary_state() {
   if (!state && state.error().message.find(kUnknownRequest) != std::string::npos) return std::nullopt;
   return state;
 }
+
+Result<Coverage> Feed::coverage() { return ask<Coverage>({{"ask", "coverage"}}); }
 
 Result<protocol::Mark> Feed::close_epoch() { return ask<protocol::Mark>({{"ask", "epoch"}}); }
 

@@ -28,6 +28,7 @@ struct WitnessState {
   bool was_recorded = false;  // as an archiver has told this host
   UnixMicros now = 0;
   bool can_continue = true;  // from the position that it was asked for
+  bool is_pressed = false;   // it cannot continue, nor keep its own log for the archive much longer
 };
 
 struct PrimaryState {
@@ -45,6 +46,15 @@ struct ArchiverState {
   bool is_broken = false;    // a restore would fail, whatever was said before
   uint64_t claims = 0;       // as in the log's last object
   bool is_replaced = false;  // by the last of those
+  protocol::GenerationId generation = 0;
+  protocol::Index end = 0;  // the log's last entry, in that generation
+};
+
+// What a primary's host knows, whether or not it holds replies.
+struct Coverage {
+  protocol::GenerationId generation = 0;
+  protocol::Index released = 0;  // in its term
+  protocol::Index archived = 0;  // by every archive of its record
 };
 
 struct Batch {
@@ -76,6 +86,7 @@ class Feed {
   // Of a primary.
   Result<Peers> peers();
   Result<std::optional<PrimaryState>> primary_state();  // fails while it holds replies; nothing from 0.5.0
+  Result<Coverage> coverage();
   Result<protocol::Mark> close_epoch();
   Result<Prelude> prelude(const protocol::Position& end);
   Result<protocol::Mark> last_epoch();  // once it has been handed over: all later ones are empty
@@ -98,6 +109,8 @@ void to_json(nlohmann::json& json, const WitnessState& state);
 void from_json(const nlohmann::json& json, WitnessState& state);
 void to_json(nlohmann::json& json, const PrimaryState& state);
 void from_json(const nlohmann::json& json, PrimaryState& state);
+void to_json(nlohmann::json& json, const Coverage& coverage);
+void from_json(const nlohmann::json& json, Coverage& coverage);
 void to_json(nlohmann::json& json, const ArchiverState& state);
 void from_json(const nlohmann::json& json, ArchiverState& state);
 

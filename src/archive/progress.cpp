@@ -72,7 +72,10 @@ ArchiverState Progress::state(Time now) const {
                       .claims = last.claims,
                       .is_replaced = standing_of(record, last) == Standing::kReplaced};
   if (safe_until && log_problem.empty() && audit_problem.empty()) state.lag_us = (now - *safe_until) / 1us;
-  if (last.workload == record.spec.id) state.conversion = last.conversion;
+  if (last.workload != record.spec.id) return state;
+  state.conversion = last.conversion;
+  state.generation = last.generation;
+  state.end = last.after.index;
   return state;
 }
 

@@ -219,4 +219,17 @@ Result<> Shipper::append(const LogHeader& header, std::span<const Entry> entries
   return {};
 }
 
+// The log that running hosts have may lead up to the gap, and an archiver may be adding that too.
+Result<bool> accept_gap(const Site& site, const Archive& archive, const Record& record) {
+  Sources sources(site, archive.url(), Sources::InDoubt::kAcceptGap);
+  Shipper shipper(archive, sources);
+  CCR_TRY(shipper.refresh(Clock::now()));
+  const Number run = shipper.last().run;
+  for (Shipper::Step step{.has_more = true}; step.has_more && shipper.last().run == run;) {
+    step = CCR_TRY(shipper.step(record, Clock::now()));
+    if (step.standing != Standing::kOwner) return fail("{} belongs to another workload", archive.url());
+  }
+  return shipper.last().run != run && shipper.last().cause == RunCause::kGap;
+}
+
 }  // namespace ccr::archive

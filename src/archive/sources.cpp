@@ -79,6 +79,10 @@ Result<bool> Sources::find_former_witnesses(const Record& record, Result<>& doub
   return sources_.size() > known;
 }
 
+Result<> Sources::outwait(const Result<>& doubt, bool is_pressed) {
+  return in_doubt_ == InDoubt::kAcceptGap ? Result<>() : search_->outwait(doubt, is_pressed);
+}
+
 Result<Batch> Sources::read(Source& source, const Position& after, Index stored) const {
   Batch batch = CCR_TRY(source.feed.read_log(after, stored));
   if (batch.witness.generation != generation_)
@@ -123,6 +127,7 @@ Result<std::optional<Batch>> Sources::read_after(const Record& record, const Pos
 Result<std::optional<Batch>> Sources::read_from_any(const Record& record, const Position& position,
                                                     Index stored) {
   Result<> doubt;  // that the log is lost
+  bool is_pressed = false;
   std::optional<Batch> quiet;
   std::optional<WitnessState> resumption;  // of those that cannot continue, the one whose log begins next
   protocol::CopyId next_witness = 0;
@@ -138,6 +143,7 @@ Result<std::optional<Batch>> Sources::read_from_any(const Record& record, const 
         doubt = tl::unexpected(obstacle);  // its host may be restarting, or its disk be full for a moment
     } else if (!batch->witness.can_continue) {
       undecided -= record.names(id) ? 1 : 0;
+      is_pressed |= record.names(id) && batch->witness.is_pressed;
       const auto distance = [&](const WitnessState& one) {
         return std::pair(one.checkpoint.index <= position.index, one.checkpoint.index);
       };
@@ -162,7 +168,7 @@ Result<std::optional<Batch>> Sources::read_from_any(const Record& record, const 
   if (bridged && *bridged) return bridged;
   if (!bridged) doubt = tl::unexpected(bridged.error());
   if (CCR_TRY(find_former_witnesses(record, doubt))) return read_from_any(record, position, stored);
-  Result<> is_settled = search_->outwait(doubt);
+  Result<> is_settled = outwait(doubt, is_pressed);
   if (undecided > 0) return tl::unexpected(obstacle);
   CCR_TRY(is_settled);
   past_gap_ = next_witness;
@@ -190,9 +196,11 @@ Result<Batch> Sources::read_oldest(const Record& record) {
   auto oldest = CCR_TRY(
       find_oldest([&](protocol::CopyId id) { return record.has_replica(id) || id == past_gap; }, doubt));
   if (!past_gap && oldest.second.has_merged_traffic && is_kept_from_start(record, url_)) {
+    const Result<Batch> from_start = read(*oldest.first, Position(), 0);
     CCR_TRY(find_former_witnesses(record, doubt));
     oldest = CCR_TRY(find_oldest([](protocol::CopyId) { return true; }, doubt));
-    if (oldest.second.has_merged_traffic) CCR_TRY(search_->outwait(doubt));
+    if (oldest.second.has_merged_traffic)
+      CCR_TRY(outwait(doubt, from_start && from_start->witness.is_pressed));
   }
   const Position& checkpoint = oldest.second.checkpoint;
   Batch batch = CCR_TRY(read(*oldest.first, checkpoint, checkpoint.index));

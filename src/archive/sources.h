@@ -27,7 +27,10 @@ class LogSource {
 
 class Sources final : public LogSource {
  public:
-  Sources(const Site& site, std::string url) : site_(site), url_(std::move(url)) {}
+  // If log is lacking, and a host that does not answer may have it.
+  enum class InDoubt : uint8_t { kWait, kAcceptGap };
+  Sources(const Site& site, std::string url, InDoubt in_doubt = InDoubt::kWait)
+      : site_(site), url_(std::move(url)), in_doubt_(in_doubt) {}
 
   Result<std::optional<Batch>> read_after(const protocol::Record& record, const protocol::Position& position,
                                           protocol::Index stored) override;
@@ -50,10 +53,12 @@ class Sources final : public LogSource {
                                           const protocol::Position& position, protocol::Index stored) const;
   Result<std::pair<Source*, WitnessState>> find_oldest(const std::function<bool(protocol::CopyId)>& counts,
                                                        Result<>& doubt);
+  Result<> outwait(const Result<>& doubt, bool is_pressed);
   Result<Batch> read(Source& source, const protocol::Position& after, protocol::Index stored) const;
 
   const Site site_;
   const std::string url_;
+  const InDoubt in_doubt_;
   protocol::GenerationId generation_ = 0;
   // If read_after has just found a gap: the witness whose log begins next, or 0.
   std::optional<protocol::CopyId> past_gap_;

@@ -19,16 +19,19 @@ class WitnessSearch {
   // A registration shows such a witness late, so it asks every host, until that has said that it has none.
   Result<Findings> look(const protocol::Record& record);
 
-  // Passes a doubt on as an error, until doubts have lasted for so long that a gap is the lesser harm.
-  Result<> outwait(const Result<>& doubt);
+  // Passes a doubt on as an error, so that the archive waits. It stops once waiting would cost more log than
+  // it may save: the doubts have lasted, and a witness of the record `is_pressed`.
+  Result<> outwait(const Result<>& doubt, bool is_pressed);
 
  private:
-  Result<> ask(const std::string& address, const protocol::Record& record,
+  Result<> ask(const std::string& name, const std::string& address, const protocol::Record& record,
                std::vector<protocol::Member>& found);
 
   const Site site_;
   const std::string url_;
-  std::set<std::string> cleared_;  // addresses
+  std::set<std::string> cleared_;  // hosts' names
+  Findings findings_;              // of the last look
+  Time next_look_{};
   Time last_try_ = Clock::now();
   Duration waited_{};
 };

@@ -60,8 +60,11 @@ class ArchiveCommand : public ClusterCommand {
     CLI::Option* take_back =
         app->add_flag("--take-back", takes_back_, "Undo a hand-over that no other site has taken up")
             ->excludes(hand_over);
-    app->add_flag("--forget", forgets_, "Stop reporting the lag of an archive that is no longer kept")
-        ->excludes(hand_over, take_back);
+    CLI::Option* forget =
+        app->add_flag("--forget", forgets_, "Stop reporting the lag of an archive that is no longer kept")
+            ->excludes(hand_over, take_back);
+    app->add_flag("--accept-gap", accepts_gap_, "Stop waiting for log that only absent hosts have, and exit")
+        ->excludes(hand_over, take_back, forget);
     return app;
   }
 
@@ -80,16 +83,17 @@ class ArchiveCommand : public ClusterCommand {
 
   Result<> run_on(const Cluster& cluster) override {
     key_ = CCR_TRY(backup::Key::load(key_file_));
-    if (!hands_over_ && !takes_back_ && !forgets_) return follow(cluster);
+    if (!hands_over_ && !takes_back_ && !forgets_ && !accepts_gap_) return follow(cluster);
     CCR_TRY(check_secret(cluster));
     const std::vector<protocol::Spec> specs = CCR_TRY(chosen(cluster));
     const std::stop_callback interrupt(cluster.stop, [this] { abandon_store_.request_stop(); });
     return run_jobs(specs.size(), kHandOversAtOnce, cluster.stop, [&](size_t index) -> Result<> {
       const Record record = CCR_TRY(cluster.find(specs[index].name));
       const std::string& name = record.spec.name;
-      const Result<std::string> outcome = hands_over_   ? hand_over(cluster, record)
-                                          : takes_back_ ? take_back(cluster, record)
-                                                        : forget(cluster, record);
+      const Result<std::string> outcome = hands_over_    ? hand_over(cluster, record)
+                                          : takes_back_  ? take_back(cluster, record)
+                                          : accepts_gap_ ? accept_gap(cluster, record)
+                                                         : forget(cluster, record);
       if (!outcome) return fail("{}: {}", name, outcome.error().message);
       cluster.log_event(name, *outcome);
       say("{} is {}", name, *outcome);
@@ -236,10 +240,24 @@ class ArchiveCommand : public ClusterCommand {
     return "taken back from " + archive.url();
   }
 
+  tl::unexpected<Error> has_no_archive(const Record& record) const {
+    return fail("it has no archive at {}; `ccr status` names those that it has", url_of(record));
+  }
+
+  Result<std::string> accept_gap(const Cluster& cluster, const Record& record) const {
+    if (!archive::is_enlisted(record, url_of(record)))
+      return all_ ? Result<std::string>("not archived in " + url_of(record)) : has_no_archive(record);
+    const protocol::Lookup sealed = CCR_TRY(cluster.notaries->lookup(record.spec));
+    if (sealed.state != protocol::Lookup::State::kFound) return fail("it has no sealed record");
+    const Archive archive = CCR_TRY(open(record));
+    const bool has_gap = CCR_TRY(archive::accept_gap(site_of(cluster), archive, sealed.record));
+    return fmt::format("archived in {} {}", archive.url(), has_gap ? "with a new gap" : "with no new gap");
+  }
+
   Result<std::string> forget(const Cluster& cluster, const Record& record) const {
     if (!all_ && !archive::is_enlisted(record, url_of(record)) &&
         record.handed_over != archive::unfinished(url_of(record)))
-      return fail("it has no archive at {}; `ccr status` names those that it has", url_of(record));
+      return has_no_archive(record);
     CCR_TRY(archive::forget(site_of(cluster), record.spec, url_of(record)));
     return "no longer expected in " + url_of(record);
   }
@@ -253,6 +271,7 @@ class ArchiveCommand : public ClusterCommand {
   bool hands_over_ = false;
   bool takes_back_ = false;
   bool forgets_ = false;
+  bool accepts_gap_ = false;
   std::stop_source abandon_store_;
   std::unique_ptr<ClaimWatch> claims_;
 };

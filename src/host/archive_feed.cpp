@@ -41,6 +41,7 @@ class FeedServer {
     if (ask == "last epoch") return Json(CCR_TRY(await_last_epoch(*copy)));
     if (ask == "epoch") return Json(CCR_TRY(close_epoch(*copy, false)));
     if (ask == "released") return Json(CCR_TRY(read_primary(*copy)));
+    if (ask == "coverage") return Json(CCR_TRY(read_coverage(*copy)));
     if (ask == "prelude") return Json(read_prelude(*copy, request.at("end"), transfer.emplace()));
     if (ask == "peers") {
       const std::string text = json_text(CCR_TRY(read_peers(*copy)));
@@ -87,6 +88,15 @@ class FeedServer {
     });
   }
 
+  Result<archive::Coverage> read_coverage(const CopyRef& reference) {
+    return reference.call([&](Copy& copy) -> Result<archive::Coverage> {
+      if (copy.primary() == nullptr) return fail("it does not lead");
+      const protocol::Record& record = copy.node()->record();
+      return archive::Coverage{generation_of(record), copy.primary()->released(),
+                               services_.archive_lags.archived_through(record, Clock::now())};
+    });
+  }
+
   Result<archive::WitnessState> read_witness(const CopyRef& reference, const Json& request,
                                              std::optional<Bytes>& transfer) {
     archive::WitnessState state{.conversion = reference.spec().conversion,
@@ -106,6 +116,7 @@ class FeedServer {
     state.was_recorded = services_.archived_witnesses.was_named(reference.member().id);
     const witness::StoredFiles files = CCR_TRY(store->files());
     state.failed_check = store->doubt().failed();
+    const bool holds_replies = store->wait() == witness::Wait::kForReader;
     store.reset();
     state.checkpoint = files.checkpoint();
     state.progress = files.manifest().checkpoint.streams.progress();
@@ -124,7 +135,10 @@ class FeedServer {
         [&](const protocol::Entry& entry) { archive::write_entry(entry, entries); });
     if (!read && read.error().code != ERANGE) return tl::unexpected(read.error());
     state.can_continue = read.has_value();
-    if (!read) entries.clear();
+    if (read) return state;
+    entries.clear();
+    state.is_pressed = holds_replies || files.log_bytes() > services_.witness_options().log_limit / 2 ||
+                       services_.archived_witnesses.has_merged(reference.member().id, state.checkpoint.index);
     return state;
   }
 

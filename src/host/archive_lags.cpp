@@ -29,6 +29,8 @@ std::optional<bool> ArchiveLags::note(protocol::WorkloadId workload, const std::
   if (state.conversion) known.conversion = state.conversion;
   if (state.lag_us && state.problem.empty()) known.heard_well = now;
   if (state.is_broken) known.safe_until = known.heard_well = std::nullopt;
+  known.end = std::max(known.end, {state.generation, state.end});
+  if (state.is_broken) known.end = {};
   known.heard = now;
   known.problem = state.problem;
   if (state.claims < known.claims && !state.is_replaced) return std::nullopt;  // a new archive counts anew
@@ -52,6 +54,17 @@ std::vector<control::ArchiveReport> ArchiveLags::report(const protocol::Record& 
     reports.push_back(std::move(report));
   }
   return reports;
+}
+
+protocol::Index ArchiveLags::archived_through(const protocol::Record& record, Time now) {
+  protocol::Index through = UINT64_MAX;
+  const std::scoped_lock lock(mutex_);
+  for (const protocol::ArchiveNote& archive : record.archives) {
+    if (archive.url == record.handed_over) continue;
+    const auto [generation, end] = find(record.spec.id, archive.url, now).end;
+    through = std::min(through, generation == generation_of(record) ? end : 0);
+  }
+  return through;
 }
 
 }  // namespace ccr::host

@@ -19,6 +19,8 @@ class ArchiveLags {
                            const archive::ArchiverState& state, Time made, Time now);
   // Of each archive that the record names, but for one through which it is handed over.
   std::vector<control::ArchiveReport> report(const protocol::Record& record, Time now);
+  // The last entry that all of those are known to have.
+  protocol::Index archived_through(const protocol::Record& record, Time now);
 
  private:
   struct Lag {
@@ -28,6 +30,7 @@ class ArchiveLags {
     std::optional<Time> heard_well;  // from an archiver with no problem
     std::string problem;
     std::optional<uint64_t> conversion;
+    std::pair<protocol::GenerationId, protocol::Index> end;
     uint64_t claims = 0;
     bool is_replaced = false;
   };

@@ -238,9 +238,9 @@ Result<Custody::Verdict> Custody::judge(const Path& folder, Ward& ward) {
                             is_serving(services_, lookup.record));
   if (fate == Fate::kPassedOver) return Verdict::kPassedOver;
   if (are_forks(*known, lookup.record)) return Verdict::kKeep;  // it cannot object while it does not open
-  if (fate != Fate::kSuperseded || services_.archived_witnesses.is_awaited(ward.report.id, lookup.record))
-    return Verdict::kKeep;
-  return Verdict::kSuperseded;
+  const bool may_go = lookup.is_latest && services_.archived_witnesses.may_go(ward.report.id, lookup.record,
+                                                                              fate == Fate::kSuperseded);
+  return may_go ? Verdict::kSuperseded : Verdict::kKeep;
 }
 
 // Later, only those that an operator has put here. A Store locks its folder, but not from the first moment.

@@ -240,6 +240,7 @@ Result<> serve(Services& services, Copies& copies, Requests& requests, int lock_
   StrandedWitnesses stranded(services, copies, requests);
   const Chores::Handle recovering = services.chores.add(
       {StrandedWitnesses::kLookInterval, std::bind_front(&StrandedWitnesses::step, &stranded)});
+  const Chores::Handle freeing = services.chores.add(services.archived_witnesses.close_outlived(copies));
   while (sleep_unless_stopped(1h, ending.get_token())) continue;
   return {};
 }

@@ -110,8 +110,8 @@ Result<> Requests::admit(const control::Admission& admission, const std::functio
     make_room_for_witness(services_, copies_, admission);
     const directory::HostInfo host = describe_host(admission.spec.id);
     if (host.disk_used + kLeastFreeDisk > host.disk_capacity) {
-      return fail("its disk is full: {} of {} are taken, and a witness needs {} or more", format_size(host.disk_used),
-                  format_size(host.disk_capacity), format_size(kLeastFreeDisk));
+      return fail("its disk is full: {} of {} are taken, and a witness needs {} or more",
+                  format_size(host.disk_used), format_size(host.disk_capacity), format_size(kLeastFreeDisk));
     }
   }
   std::unique_lock turn(turn_mutex_, std::defer_lock);

@@ -12,6 +12,16 @@ tl::unexpected<Error> lacks_entry_after(const protocol::Position& last) {
 
 }  // namespace
 
+uint64_t StoredFiles::log_bytes() const {
+  uint64_t bytes = durable_.tail.offset;
+  for (SegmentNumber number = manifest().log_start.segment; number < durable_.tail.segment; ++number) {
+    std::error_code error;
+    const uint64_t size = std::filesystem::file_size(folder_.segment(number), error);
+    if (!error) bytes += size;
+  }
+  return bytes;
+}
+
 Result<SegmentReader> StoredFiles::open_at(const LogTail& batch, Pace& pace) const {
   SegmentReader reader = CCR_TRY(SegmentReader::open(folder_, batch.segment, pace));
   reader.confine(batch.offset, batch.segment == durable_.tail.segment ? durable_.tail.offset : UINT64_MAX);

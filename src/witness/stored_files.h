@@ -22,6 +22,7 @@ class StoredFiles {
     return manifest().checkpoint.position;
   }  // the log follows it
   protocol::Index released() const { return std::max(durable_.state.released.index, checkpoint().index); }
+  uint64_t log_bytes() const;  // roughly
 
   // Visits the next entries up to `through`, or as many as the log has, until they have `enough_bytes`. Fails
   // with ERANGE if the cursor is before the checkpoint, or of another history.

@@ -1,9 +1,12 @@
 """Faults of disks and of etcd cost an archive no reply."""
 
+import os
 import re
+import subprocess
 import time
 
-from fault_run.trial import PRIMARY, WITNESS
+import pytest
+from fault_run.trial import PRIMARY, STANDBY, WITNESS
 from harness.processes import Process, run
 from harness.scope import wait_for
 from test_etcd import failing
@@ -72,18 +75,80 @@ def test_a_replaced_witness_that_does_not_open_stays_for_the_archive(start_clust
     wait_for("it to go", lambda: not store.folder.exists(), 60)
 
 
-def test_a_new_archiver_waits_for_the_hosts_of_replaced_witnesses(start_cluster, tmp_path):
-    store, vault = Counter(cluster := start_cluster()), tmp_path / "vault"
+def lose_both_witnesses(store, vault):
+    """While no archiver runs. Returns the next, once that has noticed."""
     archiver = start_archiver(store, vault)
     archiver.kill()
     for host in WITNESS, PRIMARY:
         store.count(5)
-        cluster.kill(host)
+        store.cluster.kill(host)
         store.wait_until_protected(without=host)
     archiver.restart()
     archiver.wait_for_output("it looks for log|has a gap")
+    return archiver
+
+
+def count_gaps(store, vault):
+    run(store.cluster.control.command("archive", "kv", "--to", vault, "--hand-over"))
+    return len(set(re.findall("a gap between .*", failing(store.cluster, "replies", vault / "kv"))))
+
+
+def test_an_archiver_waits_for_the_hosts_of_replaced_witnesses(start_cluster, tmp_path):
+    store, vault = Counter(cluster := start_cluster()), tmp_path / "vault"
+    lose_both_witnesses(store, vault)
+    store.wait_for("their names", lambda row: PRIMARY in row["archives"][0]["problem"])
+    time.sleep(35)  # as for a reboot
     start(cluster, WITNESS, PRIMARY)
     assert_a_whole_trail(store, vault)
+
+
+def test_an_operator_ends_the_wait_for_hosts_that_are_gone(start_cluster, tmp_path):
+    store, vault = Counter(cluster := start_cluster()), tmp_path / "vault"
+    lose_both_witnesses(store, vault)
+    accept = cluster.control.command("archive", "kv", "--to", vault, "--accept-gap")
+    assert "with a new gap" in run(accept)
+    assert "with no new gap" in run(accept)
+    store.wait_for("its archiver", lambda row: not row["archives"][0]["problem"])
+    assert count_gaps(store, vault) == 1
+
+
+def test_the_wait_for_absent_hosts_costs_no_later_log(start_cluster, tmp_path):
+    store, vault = Counter(start_cluster()), tmp_path / "vault"
+    archiver = lose_both_witnesses(store, vault)
+    store.count()
+    kept = store.told
+    for _ in range(13):  # each takes most of a MiB of log, whose limit is 16
+        assert store.ask(b"SET", b"noise", os.urandom(1 << 18)) == "+OK"
+    wait_for("it to give up", lambda: "has a gap" in archiver.output(), 90)
+    assert count_gaps(store, vault) == 1
+    trail = subprocess.run(store.cluster.control.command("replies", vault / "kv"), capture_output=True)
+    assert b" :%d\\r" % kept in trail.stdout
+
+
+@pytest.mark.parametrize("way", ["archiver", "--forget"])
+def test_witnesses_kept_for_an_archive_go_though_a_successor_is_lost(start_cluster, tmp_path, way):
+    store, vault = Counter(cluster := start_cluster(hosts=3)), tmp_path / "vault"
+    archiver = start_archiver(store, vault)
+    archiver.kill()
+    store.count(5)
+    old = store.folder_on(PRIMARY)
+    run(cluster.control.command("resize", "kv", "--memory", "128MiB"))
+    wait_for("it to be superseded", (old / "archived").read_bytes, 60)
+    store.count(5)
+    cluster.kill(STANDBY, WITNESS, PRIMARY)
+    start(cluster, PRIMARY, WITNESS)
+    store.count()
+    cluster.kill(WITNESS)
+    store.wait_for("it to wait", lambda row: row["state"] == "holding")
+    assert old.exists()
+    if way == "archiver":
+        archiver.restart()
+    else:
+        run(cluster.control.command("archive", "kv", "--to", vault, "--forget"))
+    wait_for("it to go", lambda: not old.exists(), 60)
+    start(cluster, STANDBY, WITNESS)
+    if way == "archiver":
+        assert_a_whole_trail(store, vault)
 
 
 def test_a_successors_first_archiver_reads_its_replaced_witnesses(start_cluster, tmp_path):
