@@ -32,6 +32,13 @@ constexpr int kRoundsRemembered = 16;
 constexpr double kNearlyFull = 0.75;
 constexpr double kQueueBytes = 128 * kKiB;  // a delay that holds less than this is not of our making
 constexpr Duration kDrainTime = 40ms;
+// Once a queue has drained, the senders are let go in a few steps. A link is full if the queue then keeps
+// coming back at a like rate, or if it took longer to drain than a stall's.
+constexpr int kTrialRounds = 3;
+constexpr double kTrialStep = 4;
+constexpr double kAlike = 0.8;
+constexpr int kProvingRepeats = 2;
+constexpr Duration kProvingTime = 300ms;
 constexpr Duration kOverflowTime = 80ms;
 constexpr int kOverflowLosses = 3;
 constexpr double kPartAfterOverflow = 0.92;
@@ -53,6 +60,8 @@ constexpr Duration kLongestResyncWait = 3s;
 constexpr uint64_t kMaxResyncWindow = 4 * kMiB;
 
 uint64_t bytes_in(Duration time, double rate) { return static_cast<uint64_t>(rate * to_seconds(time)); }
+
+bool are_alike(double one, double other) { return std::min(one, other) >= kAlike * std::max(one, other); }
 
 Duration since_lull_began(Time now) { return now.time_since_epoch() % kQuickestPeriod; }
 
@@ -96,29 +105,62 @@ Arrivals ArrivalMeter::take(Time now) {
   return std::exchange(arrivals_, {});
 }
 
+Duration CapacityEstimate::least_queue() const {
+  return std::clamp(from_seconds(kQueueOverScatter * to_seconds(usual_scatter_)), kQueueDelay,
+                    kPlainQueueDelay);
+}
+
+double CapacityEstimate::usable() const {
+  if (queue_) return queue_->allowed_rate;
+  if (calm_rounds_ > kTrialRounds) return capacity_;
+  return std::min(capacity_, std::max(kMinCapacity, suspected_rate_) * std::pow(kTrialStep, calm_rounds_));
+}
+
+bool CapacityEstimate::is_over(const Round& round) const {
+  return queue_ && round.least_delay < least_queue();
+}
+
+bool CapacityEstimate::is_expected(double rate) const {
+  return are_alike(rate, full_rate_) || rate >= kAlike * capacity_;
+}
+
 // A busy thread delays some messages. Only a full link delays all of them, round after round.
 void CapacityEstimate::update(const Round& round) {
   look_for_overflow(round);
   const Duration least_delay = round.least_delay;
   const double rate = std::max(round.rate(), std::exchange(last_rate_, round.rate()));
   usual_scatter_ += (std::min(round.scatter(), kPlainQueueDelay) - usual_scatter_) / kRoundsRemembered;
-  const Duration least_queue =
-      std::clamp(from_seconds(kQueueOverScatter * to_seconds(usual_scatter_)), kQueueDelay, kPlainQueueDelay);
-  if (least_delay < least_queue || rate * to_seconds(least_delay) < kQueueBytes) return grow(round.elapsed);
+  if (least_delay < least_queue() || rate * to_seconds(least_delay) < kQueueBytes) {
+    if (queue_) judge(*std::exchange(queue_, std::nullopt));
+    return grow(round.elapsed);
+  }
   ++queued_rounds_;
   delay_sum_ += least_delay;
-  const bool as_before = rate >= kNearlyFull * full_rate_ && kNearlyFull * rate <= full_rate_;
-  const bool expected = as_before || rate >= kNearlyFull * capacity_;
-  const bool plain = expected || least_delay >= kPlainQueueDelay;
-  if (queued_rounds_ < (plain ? kQueuedRounds : kSurprisingRounds)) return;
-  if (!plain && delay_sum_ < kSurprisingDelaySum) return;
+  const bool plain = is_expected(rate) || least_delay >= kPlainQueueDelay;
+  if (!queue_ && queued_rounds_ < (plain ? kQueuedRounds : kSurprisingRounds)) return;
+  if (!queue_ && !plain && delay_sum_ < kSurprisingDelaySum) return;
   // While it drains, less arrives only because less is allowed, and that says nothing new about the link.
-  if (draining_ == 0 || rate < kNearlyFull * usable()) {
-    capacity_ = std::min(capacity_, std::max(kMinCapacity, kUsablePart * rate));
-    full_rate_ = rate;
-  }
-  draining_ = std::min(0.5, to_seconds(least_delay) / to_seconds(kDrainTime));
-  calm_ = expected ? 0ns : kCreepTime;  // a surprise is put to the test at once
+  const bool is_news = !queue_ || rate < kNearlyFull * usable() || rate > queue_->rate;
+  const double link_rate = is_news ? rate : queue_->rate;
+  const double draining = std::min(0.5, to_seconds(least_delay) / to_seconds(kDrainTime));
+  const double full = std::min(capacity_, std::max(kMinCapacity, kUsablePart * link_rate));
+  queue_ = {link_rate, full * (1 - draining), (queue_ ? queue_->age : 0ns) + round.elapsed};
+}
+
+void CapacityEstimate::judge(const Queue& queue) {
+  const double rate = queue.rate;
+  const bool is_repeat = are_alike(rate, suspected_rate_) && calm_rounds_ <= kTrialRounds;
+  repeats_ = is_repeat ? repeats_ + 1 : 0;
+  suspected_rate_ = rate;
+  calm_rounds_ = 0;
+  if (is_expected(rate) || repeats_ >= kProvingRepeats || queue.age >= kProvingTime)
+    settle(rate, kUsablePart);
+}
+
+void CapacityEstimate::settle(double rate, double usable_part) {
+  capacity_ = std::min(ceiling_, std::max(kMinCapacity, usable_part * rate));
+  full_rate_ = rate;
+  calm_ = {};
 }
 
 // A shallow queue never holds kQueueBytes. Losses prove nothing while it is the credit that binds.
@@ -133,15 +175,13 @@ void CapacityEstimate::look_for_overflow(const Round& round) {
   if (delayed_.elapsed < kOverflowTime) return;
   const Round spell = std::exchange(delayed_, {});
   if (spell.losses < kOverflowLosses || spell.rate() >= kUsablePart * capacity_) return;
-  capacity_ = std::max(kMinCapacity, kPartAfterOverflow * spell.rate());
-  full_rate_ = spell.rate();
-  calm_ = {};
+  settle(spell.rate(), kPartAfterOverflow);
 }
 
 void CapacityEstimate::grow(Duration elapsed) {
   queued_rounds_ = 0;
   delay_sum_ = {};
-  draining_ = 0;
+  calm_rounds_ = std::min(calm_rounds_, kTrialRounds) + 1;
   calm_ += elapsed;
   const double speed = std::clamp(kCreep + kAcceleration * to_seconds(calm_ - kCreepTime), kCreep, kRace);
   const double growth = speed * to_seconds(std::min(elapsed, kLongestRound));
@@ -177,7 +217,8 @@ LinkShare::ResyncGrant LinkShare::on_resync_bytes(uint64_t bytes, Time now) {
 
 void LinkShare::end_round_if_due(Time now) {
   const Duration elapsed = now - round_began_;
-  if (elapsed < (round_.bytes >= kRoundBytes ? kShortestRound : kLongestRound)) return;
+  if (elapsed < (round_.bytes >= kRoundBytes || capacity_.is_over(round_) ? kShortestRound : kLongestRound))
+    return;
   // A short round with a lull in it would show too little demand.
   if (elapsed >= kLongestRound || since_lull_began(now) >= kLull + elapsed) {
     if (round_.least_delay != Duration::max()) {

@@ -3,7 +3,9 @@
 #pragma once
 
 #include <array>
+#include <climits>
 #include <map>
+#include <optional>
 
 #include "pacing/credit.h"
 
@@ -50,25 +52,42 @@ struct Round {
 };
 
 // Finds the rate that a link really has: a queue that stays, or that overflows, shows that it is full.
+//
+// A stall makes a queue too, and says nothing of the next moment. So a queue slows the senders only while it
+// lasts, unless it comes back at the same rate each time that they are let go. journal/stalls-and-shares.md
 class CapacityEstimate {
  public:
   explicit CapacityEstimate(double ceiling) : ceiling_(ceiling), capacity_(ceiling) {}
 
   void update(const Round& round);
-  double usable() const { return capacity_ * (1 - draining_); }
+  double usable() const;
+  bool is_over(const Round& round) const;  // the queue that it drains, by this round so far
 
  private:
+  struct Queue {
+    double rate;  // at which the link delivers it
+    double allowed_rate;
+    Duration age;
+  };
+
+  Duration least_queue() const;
+  bool is_expected(double rate) const;
   void look_for_overflow(const Round& round);
+  void judge(const Queue& queue);
+  void settle(double rate, double usable_part);
   void grow(Duration elapsed);
 
   double ceiling_;
   double capacity_;
-  double draining_ = 0;  // the part that is left unused, to empty the queue
+  std::optional<Queue> queue_;
   double last_rate_ = 0;
-  double full_rate_ = 0;   // at which it last had a queue
-  int queued_rounds_ = 0;  // in a row
-  Duration delay_sum_{};   // of those
-  Duration calm_{};
+  double full_rate_ = 0;       // at which it last proved full
+  int queued_rounds_ = 0;      // in a row
+  Duration delay_sum_{};       // of those
+  Duration calm_{};            // since it last proved full
+  double suspected_rate_ = 0;  // of the last queue
+  int repeats_ = 0;            // of that, one straight after the other
+  int calm_rounds_ = INT_MAX;  // since then
   Duration usual_scatter_{};
   Round delayed_;  // the last rounds, in all of which there was some queue
 };

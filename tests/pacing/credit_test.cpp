@@ -119,6 +119,23 @@ TEST_P(CreditTest, TakesNoWanderingDelayForAFullLink) {
   EXPECT_GT(link_->run(3s).least_credit, 4 * matchers[0].offered_rate);
 }
 
+// Twenty matchers behind a tunnel, whose burst needs nine tenths of it.
+TEST_P(CreditTest, ForgetsAShortageAsSoonAsItEnds) {
+  constexpr double kRate = 2.1 * kGbit;
+  constexpr double kBurstRate = 12e6;
+  const std::vector<ModelSender> matchers(20, {.offered_rate = 4.5e6, .entry_bytes = 8 * kKiB});
+  for (const bool stutters : {false, true}) {
+    link_.emplace(ModelLink::Shape{kRate, 25 * kGbit, 2ms, matchers}, GetParam());
+    link_->run(1300ms);
+    if (!stutters) link_->set_rate(kRate / 6);
+    for (int moment = 0; moment < 6; ++moment, link_->run(25ms)) link_->stall(stutters ? 22ms : 0ms);
+    link_->set_rate(kRate);
+    link_->run(100ms);
+    for (size_t sender = 0; sender < matchers.size(); ++sender) link_->set_offered_rate(sender, kBurstRate);
+    EXPECT_LT(link_->run(500ms).most_unsent_bytes / kBurstRate * 1000, 30) << "ms, stutters: " << stutters;
+  }
+}
+
 TEST_P(CreditTest, FindsAFullLinkBehindAWanderingDelay) {
   const auto figures = settled({.rate = 2.5 * kGbit, .senders = senders(10, 10), .jitter = 3ms});
   EXPECT_GT(figures.total_rate, 0.88 * 2.5 * kGbit);

@@ -11,7 +11,6 @@ namespace {
 constexpr Duration kStep = 50us;
 constexpr Duration kWanderInterval = 10ms;
 constexpr uint64_t kResyncBlockBytes = 512 * kKiB;
-constexpr double kMaxUnsentBytes = 2 * kMiB;
 
 }  // namespace
 
@@ -28,6 +27,7 @@ ModelLink::ModelLink(Shape shape, uint64_t seed)
 ModelLink::Figures ModelLink::run(Duration time) {
   queue_delays_.clear();
   longest_silence_ = {};
+  most_unsent_bytes_ = 0;
   uint64_t least_credit = kUnlimitedRate;
   for (const Time end = now_ + time; now_ < end; now_ += kStep) {
     while (!events_.empty() && events_.begin()->first <= now_) events_.extract(events_.begin()).mapped()();
@@ -39,9 +39,11 @@ ModelLink::Figures ModelLink::run(Duration time) {
     return static_cast<double>(std::exchange(bytes, 0)) / to_seconds(time);
   };
   Figures figures{.resync_rate = take_rate(resync_bytes_), .longest_silence = longest_silence_};
+  figures.most_unsent_bytes = most_unsent_bytes_;
   figures.total_rate = figures.resync_rate;
   for (Flow& flow : flows_) figures.total_rate += figures.rates.emplace_back(take_rate(flow.stored_bytes));
   std::ranges::sort(queue_delays_);
+  if (queue_delays_.empty()) queue_delays_.emplace_back();
   figures.queue_p99 = queue_delays_.at(queue_delays_.size() * 99 / 100);
   figures.least_credit = static_cast<double>(least_credit);
   figures.longest_queue = queue_delays_.back();
@@ -59,7 +61,9 @@ void ModelLink::wander() {
 void ModelLink::take_turn(size_t sender) {
   Flow& flow = flows_[sender];
   const ModelSender& model = shape_.senders[sender];
-  flow.unsent_bytes = std::min(kMaxUnsentBytes, flow.unsent_bytes + model.offered_rate * to_seconds(kStep));
+  flow.unsent_bytes =
+      std::min(model.max_unsent_bytes, flow.unsent_bytes + model.offered_rate * to_seconds(kStep));
+  most_unsent_bytes_ = std::max(most_unsent_bytes_, flow.unsent_bytes);
   if (now_ < flow.next_turn) return;
   flow.next_turn = now_ + lateness();
   if (now_ >= flow.next_heartbeat) {

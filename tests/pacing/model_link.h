@@ -15,7 +15,8 @@ namespace ccr::pacing {
 struct ModelSender {
   double offered_rate = 0;
   uint64_t entry_bytes = 64 * kKiB;
-  double disk_rate = kUnlimitedRate;  // of its replica
+  double disk_rate = kUnlimitedRate;   // of its replica
+  double max_unsent_bytes = 2 * kMiB;  // then its guest is paused
 };
 
 class ModelLink {
@@ -36,13 +37,16 @@ class ModelLink {
     Duration queue_p99{};
     Duration longest_queue{};
     double least_credit = kUnlimitedRate;
-    Duration longest_silence{};  // between two acknowledgements of entries to one sender
+    Duration longest_silence{};    // between two acknowledgements of entries to one sender
+    double most_unsent_bytes = 0;  // of one sender
   };
 
   ModelLink(Shape shape, uint64_t seed);
 
   Figures run(Duration time);
   void set_rate(double rate) { shape_.rate = rate; }
+  void stall(Duration time) { link_free_ = std::max(link_free_, now_) + time; }
+  void set_offered_rate(size_t sender, double rate) { shape_.senders[sender].offered_rate = rate; }
   void set_round_trip(Duration round_trip) { shape_.round_trip = round_trip; }
   const Allowance& allowance(size_t sender) const { return flows_[sender].allowance; }
 
@@ -81,6 +85,7 @@ class ModelLink {
   uint64_t resync_bytes_ = 0;
   std::vector<Duration> queue_delays_;
   Duration longest_silence_{};
+  double most_unsent_bytes_ = 0;
 };
 
 }  // namespace ccr::pacing
