@@ -305,8 +305,8 @@ struct Pulse {
     // From a replica.
     kEcho,
     kSwamped,  // it hears nothing, but its host's link is full of what others send
-    kKnock,    // from a standby. The primary's host answers, and the primary never sees it.
-    // From that host.
+    kKnock,    // between a standby and its primary, either way. The copy never sees it.
+    // From that copy's host.
     kHostRuns,
     kHostLosesTime,  // it runs too, but its hypervisor takes its cores away
   };

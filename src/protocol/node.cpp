@@ -141,7 +141,9 @@ void Node::on_replica_message(PeerId from, Lane lane, const Message& message, Ti
   };
   std::visit(Overloaded{
                  [&](const Append& append) {
-                   if (admit(append.heartbeat)) replica_->on_append(append, now);
+                   if (!admit(append.heartbeat)) return;
+                   suspicion_->on_entry(append.entry.body.size());
+                   replica_->on_append(append, now);
                  },
                  [&](const Heartbeat& heartbeat) {
                    if (admit(heartbeat)) replica_->on_heartbeat(lane, heartbeat);
@@ -193,8 +195,7 @@ void Node::on_hello(GatewayId from, const Hello& hello, Time now) {
 
 void Node::on_pulse(CopyId from, const Pulse& pulse, Time now) {
   notice_stall(now);
-  if (pulse.kind >= Pulse::Kind::kHostRuns)
-    return suspicion_ ? suspicion_->on_host_runs(from, pulse, now) : void();
+  if (pulse.kind >= Pulse::Kind::kHostRuns && suspicion_) return suspicion_->on_host_runs(from, pulse, now);
   if (pulse.kind >= Pulse::Kind::kEcho) return primary_ ? primary_->on_pulse(from, pulse, now) : void();
   const bool is_current = from == record().primary.id && pulse.term == record().term;
   if (!replica_ || !is_current || pulse.term < replica_->term() || !suspicion_->on_pulse(pulse, now)) return;

@@ -24,6 +24,17 @@ class LinkGaugeTest : public testing::Test {
     now_ += after;
     return gauge_.on_pulse({Pulse::Kind::kEcho, of.term, of.stamp, now_});
   }
+  void carry(uint64_t kib, Duration round_trip = 1ms) {
+    for (uint64_t done = 0; done < kib; done += 8) {
+      now_ += round_trip;
+      gauge_.on_ack(now_ - round_trip, now_);
+      gauge_.on_stored(8 * kKiB);
+    }
+  }
+  void jam() {
+    echo(pulse(), 80ms);
+    ack();
+  }
   Duration reprieve() const { return -gauge_.silence(now_, now_); }
 
   LinkGauge gauge_;
@@ -107,6 +118,30 @@ TEST_F(LinkGaugeTest, TheWindowShutsBehindAQueueAndOpensByDegrees) {
     gauge_.on_stored(gauge_.window_bytes(false, now_));
   EXPECT_GT(round_trips, 10);
   EXPECT_LT(round_trips, 30);
+}
+
+TEST_F(LinkGaugeTest, AfterAShortJamItShutsOnlyIfThatRecursAtOnce) {
+  jam();
+  EXPECT_GE(gauge_.window_bytes(false, now_), kLeastWindowBytes);
+  jam();
+  EXPECT_EQ(gauge_.window_bytes(false, now_), 0);
+}
+
+TEST_F(LinkGaugeTest, ASingleJamIsOverOnceTheLinkProvesQuick) {
+  jam();
+  carry(200);
+  carry(8, 30ms);
+  carry(200);
+  EXPECT_TRUE(gauge_.is_strained());
+  carry(64);
+  EXPECT_FALSE(gauge_.is_strained());
+}
+
+TEST_F(LinkGaugeTest, ASecondJamIsRememberedInFull) {
+  for (int jams = 0; jams < 2; ++jams, carry(4096)) jam();
+  EXPECT_TRUE(gauge_.is_strained());
+  carry(16384);
+  EXPECT_FALSE(gauge_.is_strained());
 }
 
 TEST_F(LinkGaugeTest, EntriesWaitWhenAnswersStopButNotWhenTheyAreAlwaysSlow) {

@@ -23,7 +23,8 @@ void LinkGauge::on_sent(Time stamp) {
 
 // A late one shows no queue: the replica may have stalled, or TCP recovered from a short cut.
 void LinkGauge::on_ack(Time sent, Time now) {
-  quickest_ = std::min(quickest_, now - sent);
+  latest_ = now - sent;
+  quickest_ = std::min(quickest_, latest_);
   if (sent <= acknowledged_) return;
   const Duration covered = std::min(sent - acknowledged_, kHeartbeatInterval);
   usual_ += from_seconds(to_seconds(std::min(now - sent, kLease) - usual_) * to_seconds(covered) /
@@ -44,22 +45,25 @@ bool LinkGauge::on_pulse(const Pulse& pulse) {
     if (sent <= std::max(echoed_, acknowledged_) || sent > pulsed_) return false;
     echoed_ = sent;
     if (arrived - sent > quickest_ + kLongQueue) queued_until_ = arrived + kQueuedFor;
+    strain_.on_carried(0, arrived - sent - quickest_);
     arrived - sent < kLease ? on_punctual(arrived) : on_late(arrived);
+    is_narrow_ |= arrived - sent >= kLongestJam;
   }
   return is_strained() && arrived - acknowledged_ < kDropStrainedAfter;
 }
 
 void LinkGauge::on_punctual(Time now) {
-  if (std::exchange(is_late_, false)) quiet_until_ = now + kQuietTime;
+  if (std::exchange(is_late_, false) && is_narrow_) quiet_until_ = now + kQuietTime;
 }
 
 void LinkGauge::on_late(Time now) {
   strain_.renew(now);
-  is_late_ = true;
+  if (!std::exchange(is_late_, true)) is_narrow_ = window_bytes_ < kProvingBytes;
   window_bytes_ = kLeastWindowBytes;
 }
 
 void LinkGauge::on_stored(uint64_t bytes) {
+  strain_.on_carried(bytes, latest_ - quickest_);
   window_bytes_ = std::min<uint64_t>(window_bytes_ + bytes / kGrowthDivisor, kGiB);
 }
 

@@ -48,10 +48,12 @@ class LinkGauge {
   Time pulsed_{};
   Time lapsed_{};               // the lease, at a pulse
   Duration quickest_ = kLease;  // round trip
+  Duration latest_{};
   Duration usual_ = kLease / 2;
 
   Strain strain_;
-  bool is_late_ = false;  // the queue that caused it has not drained yet
+  bool is_late_ = false;    // the queue that caused it has not drained yet
+  bool is_narrow_ = false;  // that queue was deep, or came before the window had grown back
   Time queued_until_{};
   Time quiet_until_{};
   uint64_t window_bytes_ = 16 * kKiB;

@@ -5,19 +5,36 @@
 #include <algorithm>
 #include <optional>
 
+#include "base/bytes.h"
 #include "protocol/timing.h"
 
 namespace ccr::protocol {
 
+inline constexpr uint64_t kProvingBytes = 256 * kKiB;  // no narrow link carries so much without delay
+inline constexpr Duration kLongestJam = 250ms;         // that may have been only a stall
+
 class Strain {
  public:
-  void renew(Time now) { until_ = now + kStrainFor; }
+  void renew(Time now) {
+    if (now - renewed_ >= kStrainFor) began_ = now;
+    renewed_ = now;
+    until_ = now + kStrainFor;
+    prompt_bytes_ = 0;
+  }
+  // A single jam was only a stall, if the path then proves quick.
+  void on_carried(uint64_t bytes, Duration delay) {
+    prompt_bytes_ = delay < kUsualDelay ? prompt_bytes_ + bytes : 0;
+    if (prompt_bytes_ >= kProvingBytes && renewed_ - began_ < kLongestJam) until_ = {};
+  }
   bool lasts_at(Time time) const { return time < until_; }
   // Negative at first. Only the peer's own word can put it off by more than kStrainFor.
   Duration silence(Time heard, Time now) const { return now - std::clamp(until_, heard, heard + kStrainFor); }
 
  private:
+  Time began_{};
+  Time renewed_ = Time() - kStrainFor;
   Time until_{};
+  uint64_t prompt_bytes_ = 0;  // in a row
 };
 
 // How much longer than the quickest of late a message took, by its stamp on the sender's clock.

@@ -16,7 +16,8 @@ class Suspicion {
 
   void on_addressed(Time now) { addressed_ = now; }
   void on_heartbeat(const Heartbeat& heartbeat, Time now);
-  bool on_pulse(const Pulse& pulse, Time now);  // whether to echo it
+  void on_entry(uint64_t bytes) { strain_.on_carried(bytes, last_delay_); }  // after that
+  bool on_pulse(const Pulse& pulse, Time now);                               // whether to echo it
   void on_host_runs(CopyId primary, const Pulse& answer, Time now);
   void on_new_term(Time now);
   void on_answer(PeerId from, const Answer& answer, Time now);

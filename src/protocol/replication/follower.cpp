@@ -125,6 +125,7 @@ void Follower::on_opened(const Opened& opened, const Log& log, Time now) {
 }
 
 void Follower::on_pulse(const Pulse& pulse, Time now) {
+  if (pulse.kind >= Pulse::Kind::kHostRuns) return lateness.on_host_runs(time_of(pulse.stamp));
   pulsed_ = now;
   const bool is_reminder = pulse.stamp == 0;
   if (is_reminder && starved_ && next_ > held_ && now >= gauge_.expected()) undelivered_ = next_ - 1;

@@ -26,8 +26,10 @@ Duration least_wait(const Followers& followers) {
   return std::ranges::any_of(followers, is_far) ? kLeastWaitIfFar : 0ns;
 }
 
-// A standby that far away has other cores than the primary's.
+// A host that answers has neither died nor frozen. A standby that is far away has other cores than the
+// primary's.
 bool may_wait_for_core(const Contention& contention, const Follower& follower) {
+  if (follower.lateness.does_host_run()) return true;
   const Role role = follower.member().role;
   return contention.may_wait_for_core(role) &&
          (role != Role::kStandby || follower.gauge().round_trip() < kFarRoundTrip);
@@ -45,9 +47,10 @@ Time LagWatch::tick(bool may_step_aside, Time now) {
     if (one.leaving) continue;
     one.is_overdue = false;
     Lateness& lateness = one.lateness;
-    lateness.excuse_delays(may_wait_for_core(contention_, one));
     lateness.on_own_stall(own_stall, now);
     follow(one, now);
+    knock(one, now);
+    lateness.excuse_delays(may_wait_for_core(contention_, one));
     const Time silent_at = has_excuse(one, now) ? one.spoke() + kLeastSilence : Time();
     Time next = std::max(lateness.doubted_at(), silent_at - kUsualRead);
     if (now >= next && may_step_aside && lateness.is_known() && could_do_without(one)) {
@@ -63,6 +66,13 @@ Time LagWatch::tick(bool may_step_aside, Time now) {
   }
   if (!has_doubt) asked_.reset();
   return due_;
+}
+
+// A witness's host would answer while its disk stalls.
+void LagWatch::knock(Follower& follower, Time now) const {
+  if (follower.member().role != Role::kStandby || !follower.lateness.take_knock(now)) return;
+  context_.environment.send_pulse(follower.member(),
+                                  {Pulse::Kind::kKnock, context_.record().term, stamp_of(now)});
 }
 
 void LagWatch::watch_disks(Time now) {

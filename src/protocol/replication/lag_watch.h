@@ -16,6 +16,7 @@ class LagWatch {
   Contention& contention() { return contention_; }
 
  private:
+  void knock(Follower& follower, Time now) const;
   void watch_disks(Time now);
   bool has_excuse(const Follower& follower, Time now) const;
   void follow(Follower& follower, Time now) const;

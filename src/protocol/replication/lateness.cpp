@@ -47,6 +47,12 @@ void Lateness::on_stepped_aside() {
   threshold_ = std::min(2 * threshold_, 2 * kDropReplicaAfter);
 }
 
+bool Lateness::take_knock(Time now) {
+  if (now < doubted_at() || knocked_ >= *began_) return false;
+  knocked_ = now;
+  return true;
+}
+
 bool Lateness::is_known() const { return watched_ >= kWatchFor && threshold_ < kDropReplicaAfter; }
 
 Time Lateness::when_it_reaches(Duration wait) const { return began_ ? *began_ + wait : Time::max(); }

@@ -25,6 +25,11 @@ class Lateness {
   void on_stepped_aside();
   void excuse_delays(bool are_excused) { are_excused_ = are_excused; }  // it may wait for a core
 
+  // Once in doubt, its host is asked whether that runs.
+  bool take_knock(Time now);
+  void on_host_runs(Time knocked) { host_ran_ = std::max(host_ran_, knocked); }
+  bool does_host_run() const { return began_ && host_ran_ >= *began_; }
+
   Duration threshold() const { return are_excused_ ? std::max(threshold_, kExcusedLateness) : threshold_; }
   Time doubted_at() const { return when_it_reaches(threshold() / 2); }
   Time stored_at() const { return stored_; }
@@ -35,6 +40,8 @@ class Lateness {
   std::optional<Time> began_;  // after the allowance for its bytes
   Duration threshold_ = kLeastLateness;
   Time stored_{};
+  Time knocked_{};
+  Time host_ran_{};
   Duration watched_{};
   bool are_excused_ = false;
 };

@@ -1,0 +1,52 @@
+# A stall is no narrow link
+
+## The problem
+
+On [noisy separate machines](where-the-time-goes.md#on-separate-machines), one burst in twelve held all twenty servers for 0.9 s, and workloads were `protected` for 96% of the time.
+
+That run's samples show the cause. The standby's machine lost 3.9 of its 8 cores for a second, and bare round trips took 40 to 70 ms for about 150 ms, just before the burst. Every workload then sent the standby 2 to 3 MB/s for a second, though round trips were back at 10 ms.
+The hosts logged "the link to standby is full", which they say only of a granted rate. So the receiver had taken the bad moment's rate for the link's, and [its search for a faster link](link-sharing.md#finding-the-real-rate) needs 0.5 to 0.9 s.
+
+## The estimate
+
+The model link of `tests/pacing` shows the same: twenty senders of 4.5 MB/s on 2.1 Gbit/s, a round trip of 2 ms with 2 of jitter, and bursts of 12 MB/s each. Cells have the worst backlog at a sender, in ms of its burst: the median seed of 30 or 40, and the worst.
+
+| Before or in the burst | As it was | Now | No rates, only windows |
+|---|---|---|---|
+| The link has a sixth of its rate for 20 to 200 ms | 457, 473 | 37, 50 | 74, 81 |
+| It stutters for that long | 367, 478 | 4, 10 | 4, 4 |
+| Its rate changes every 100 ms, for 2 s | 475, 820 | 7, 137 | 4, 112 |
+| It stops a third of the time, for up to 20 ms | 48, 210 | 28, 91 | 19, 34 |
+| One stop of 20 to 200 ms in the burst | 113, 218 | 112, 184 | 143, 184 |
+
+My first guess was that one clean stop does it. It does not: the backlog then arrives in a rush, which shows the true rate. It takes a spell in which the path really is slow.
+No filter can tell that from a link that has shrunk, until it ends. So a queue now slows the senders only while it lasts. They are then let go, by a factor of four in each round. The rate is kept only if it is near the last one that was kept, or the queue comes straight back at it twice, or took 300 ms to drain.
+
+| Tried on the way | Result |
+|---|---|
+| Let go at one stroke | A full link behind jitter had a queue of up to 17.4 ms, against 13.7. In steps it has 13.6. |
+| No proof by a long drain | On 20 Mbit/s the rates never looked alike, and a sender heard nothing for up to 238 ms, against 107. |
+| A queue's rate may only fall | The changing link's worst backlog was 239. |
+| Rates within a quarter count as alike, not a fifth | It was 431. |
+
+A link that really shrinks now fills three times before its rate is kept. Its use and its queue afterwards are as before. On 100 Mbit/s with twenty dense senders, the worst of 24 seeds has a silence of 278 ms, where it had 225.
+
+## The sender
+
+A stop that outlasts the lease also passed for a jam at the primary. That sent nothing for another 100 ms, so that its neighbours could renew their leases, and was `unprotected` for 2 s.
+
+- The pause now follows only a jam of over 250 ms, or one that came before the window had grown back to 256 KiB. On a narrow link that is every one but the first.
+- A single jam is over once 256 KiB has crossed without delay. A second within 2 s is remembered in full, since the patience that it buys spares a noisy machine's primary a failover.
+
+## A standby that is late, but whose host answers
+
+A bystander's standby sometimes stepped aside for 8 ms, while its host took another workload over on a crowded machine. That spared clients nothing, since the two swaps took longer than the rest of the delay, and it failed the check of 99.9% `protected`.
+
+| Option | Why not |
+|---|---|
+| 40 ms for every standby | A frozen or cut-off host must cost under 25 ms. |
+| Count a brief spell as `protected` | Replies were released that the standby lacked. |
+| An excuse whenever the primary is short of cores | That guesses at one machine's state from another's, and [slows a real freeze](contention.md#the-rule). |
+| **Ask its host** | Chosen. A host already answers [knocks](knocks.md) on a thread of its own, also in 0.5.0. |
+
+Half way to the threshold the primary knocks. If the host answers, it has neither died nor frozen, and the standby gets the 100 ms of any replica that waits for a core.
