@@ -25,7 +25,8 @@ A loop on a bare load that also counts has new registers each time, and passes f
 A spinner changes state all the time, if only its saved registers. But nobody has seen an epoch that has neither input nor output, so it need never end: a failover goes back to an older spin.
 The layer therefore restarts such an epoch's age at each turn. It still ends at the limit on dirty pages, or when the host asks. The host counts none of that time as work that a failover would redo, or the workload would show as `unprotected` after a while.
 
-A wrong guess costs a worker its naps, and its unseen progress at a failover. A thread that spins within a request keeps it, unless it has been seen to spin without one, since a hang must still be undone.
+A wrong guess costs a worker its naps, and its unseen progress at a failover. A thread that spins within a request keeps it, while its client has no answer or no other thread could serve, since a hang must still be undone.
+It used to keep it also until it had once spun without a request. A server that starts a spinner for each client then stopped for 1 s at every new connection. Four turns of spinning now do as well.
 
 ## Work that looked like a spin
 

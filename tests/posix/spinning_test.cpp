@@ -91,6 +91,13 @@ TEST(WatchingTheClock, MayBeWorkAndSoGetsNoNaps) {
   EXPECT_LT(naps_after(2500) - before, 200);
 }
 
+TEST(ASpinnerThatARequestStarts, HoldsUpNoOtherInput) {
+  ServerHost host;
+  host.tell("start_a_spinner\n");
+  host.tell("\n");
+  EXPECT_THAT(host.await_notes(ServerHost::kClient), ::testing::EndsWith("soon\n"));
+}
+
 TEST(Pinning, SucceedsOnAnyCore) {
   ServerHost host;
   EXPECT_EQ(host.play("pin_and_lock"),

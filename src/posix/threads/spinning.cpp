@@ -100,8 +100,11 @@ TurnWatch::~TurnWatch() {
   if (!spins) return;
   habits.needs_timer |= is_slice_over();
   habits.has_spun_unasked |= !thread_.has_request;
-  // Any other thread that spins in a request may be hanging, which must be undone.
-  if (thread_.has_request && habits.has_spun_unasked && !owes_answer(thread_) && can_others_serve())
+  // One that a request has started or woken needs more proof. If its client has no answer, or nobody else
+  // could serve, it may be hanging, which must be undone.
+  const bool is_used_to_it =
+      habits.has_spun_unasked || (habits.spin_score == kHighestScore && !runtime::is_starting());
+  if (thread_.has_request && is_used_to_it && !owes_answer(thread_) && can_others_serve())
     end_request(thread_);
 }
 

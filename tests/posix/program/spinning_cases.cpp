@@ -78,6 +78,17 @@ const Case kServers[] = {{"stages_block", serve_in_stages<Wait::kBlock>},
                          {"stages_poll", serve_in_stages<Wait::kPoll>},
                          {"stages_yield", serve_in_stages<Wait::kYield>}};
 
+// As a server may for each client. The next line would wait for a second's worth of spins, if those counted
+// as a part of this request.
+CASE(start_a_spinner) {
+  const std::jthread spinner([](const std::stop_token& stop) {
+    for (long count = 0; !stop.stop_requested(); _mm_pause()) spins = ++count;
+  });
+  write(client(), "\n", 1);
+  hear();
+  note(spins < 2'000'000 ? "soon" : "late");
+}
+
 CASE(pin_and_lock) {
   cpu_set_t cores{};
   SHOW(sched_setaffinity(0, sizeof cores, &cores));
