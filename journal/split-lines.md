@@ -25,7 +25,7 @@ The primary packed 120 words a request, unpacked 80 of them again to find quotes
 
 Nothing in it knows FIX, but for the separator's place among the sixteen short letters.
 
-A host of 0.5.0 can become a replica at any time, and is then sent old entries. So only a workload with an address has split lines: 0.5.0 cannot read its record at all. Once 0.5.0 need not be served, `flat_form` can give them to all, and the writer of `0x86` can go.
+A host of 0.5.0 can become a replica at any time, and is then sent old entries. So only a workload whose record 0.5.0 cannot read has split lines: at first one with an address, and [then most new ones](#behind-gateways). Once 0.5.0 need not be served, `flat_form` can give them to all, and the writer of `0x86` can go.
 
 ## What it gains
 
@@ -74,6 +74,17 @@ Edits cut prose into pieces in which zstd finds less: records of 100 letters gre
 | The worst server's p99, ms | 369, 254, 319 | 225, 303, 129 |
 
 The bytes fell to 0.73. The CPU hardly moved, and the p99s overlap.
+
+## Behind gateways
+
+| Way to keep split lines from a host of 0.5.0 | Verdict |
+|---|---|
+| Write them only while every replica is new | An old host can join at any time, or restore the workload, and then needs entries that are written already |
+| Code an entry anew for an old peer | Entries leave a host in five ways. And a host that goes back to 0.5.0 could not read its own log, though it counts as a disk |
+| A flag of `ccr create` | Safe, but hardly anybody would gain |
+| **`create` marks the spec if no listed host or gateway runs 0.5.0** | Chosen. 0.5.0 cannot read such a spec, and placement, notaries and `set` know that rule from addresses |
+
+The price is that a daemon of 0.5.0 which joins later has no part in those workloads. Older workloads stay as they are, so an upgrade in place can still be undone.
 
 ## Other coders of the partial lines' words
 

@@ -78,7 +78,7 @@ std::string obstacle(const HostInfo& host, const Need& need) {
     return "it runs ccr 0.4, which cannot read the record";
   if (host.record_format < directory::format_of(need.spec))
     return need.spec.has_address() ? "it runs ccr 0.5, which knows no address"
-                                   : "it runs ccr 0.5, which knows neither --survive rack nor --publish";
+                                   : "it runs ccr 0.5, and the workload needs 0.6";
   if (need.spec.survives_rack && host.rack.empty()) return "it has no --rack";
   if (std::string why = host.why_not_serve(need.spec); need.role != Role::kWitness && !why.empty())
     return why;

@@ -10,12 +10,12 @@
 namespace ccr::directory {
 
 inline constexpr uint64_t kNotarisedFormat = 2;  // of a record that names notaries; 0.4.0 refuses it
-inline constexpr uint64_t kAddressFormat =
-    3;  // of one with an address, or that survives a rack; 0.5.0 refuses it
+inline constexpr uint64_t kAddressFormat = 3;    // of one with anything that 0.5.0 lacks, which refuses it
 
 // The least that a daemon must read to have any part in that workload.
 inline uint64_t format_of(const protocol::Spec& spec) {
-  const bool is_new = spec.has_address() || spec.survives_rack || !spec.publications.empty();
+  const bool is_new =
+      spec.has_address() || spec.survives_rack || !spec.publications.empty() || spec.splits_lines;
   return is_new ? kAddressFormat : kNotarisedFormat;
 }
 

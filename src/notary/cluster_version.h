@@ -1,4 +1,4 @@
-// The listed daemons that cannot read a record with notaries. No link accepts them.
+// The listed daemons that cannot read a format of record. No link accepts those that know no notaries.
 #pragma once
 
 #include <span>
@@ -11,6 +11,7 @@ inline constexpr std::string_view kRefusedOn = "ccr 0.4.0 or older is refused, a
 
 // Each as "host a" or "gateway g".
 std::vector<std::string> old_daemons(std::span<const directory::HostInfo> hosts,
-                                     std::span<const directory::GatewayInfo> gateways);
+                                     std::span<const directory::GatewayInfo> gateways,
+                                     uint64_t format = directory::kNotarisedFormat);
 
 }  // namespace ccr::notary
