@@ -1,7 +1,6 @@
 """The story that scripts/demo tells: trade against a few matchers, kill a primary's host, lose nothing."""
 
 import argparse
-import os
 import secrets
 import signal
 import statistics
@@ -15,8 +14,8 @@ from harness.load import UNTIL_STOPPED, Load, slices_between
 from harness.local_cluster import GATEWAYS, LocalCluster
 from harness.network import Segment, ip_of
 from harness.options import DEFAULT_BIN
+from harness.private_segment import enter_private_segment
 from harness.processes import program, run, signal_group
-from harness.sandbox import CLONE_NEWNET, call_libc
 from harness.scope import Failure, Json, run_script, temporary_directory, wait_for
 
 MATCHERS = 3
@@ -89,20 +88,6 @@ def show_outcome(control: Control, workloads: list[Workload], results: Json, kil
     for workload in workloads:
         control.verify(workload.name)
     print("   every standby and witness equals its primary")
-
-
-def enter_private_segment() -> None:
-    """From now on, this process has its own network, with one device for the hosts and the traders."""
-    if os.geteuid() != 0:
-        raise Failure("--address needs root")
-    call_libc("unshare", CLONE_NEWNET)
-    for words in (
-        "link set lo up",
-        f"link add {Segment.DEVICE} up type veth peer name switch",
-        "link set switch up",
-        f"address add {Segment.CLIENT_ADDRESS}/16 dev {Segment.DEVICE}",
-    ):
-        run(["ip", *words.split()])
 
 
 def main(scope: ExitStack) -> None:
