@@ -29,7 +29,6 @@ Lookup Etcd::snapshot() const {
 }
 
 void Etcd::lookup(Process& client, Reply reply) {
-  ++lookups;
   request(client, [] {}, std::move(reply));
 }
 

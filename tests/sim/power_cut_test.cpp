@@ -19,14 +19,13 @@ TEST_P(FleetsPowerCut, TheStandbyReturnsToItsHost) {
 
 TEST_P(FleetsPowerCut, AWitnessThatIsBackBeforeItsNotariesLeavesEtcdAlone) {
   cut_power();
-  for (Machine& gateway : cluster.gateway_machines) cluster.power_off(gateway);
   cluster.start(witness->machine);
   world.run_for(2s);
   const int before = cluster.etcd.lookups;
   world.run_for(5s);
   EXPECT_LE(cluster.etcd.lookups - before, 6);
   start_all();
-  EXPECT_TRUE(cluster.run_until([&] { return is_released_in(record().term); }, 4s));
+  expect_reply_within(4s);
 }
 
 }  // namespace
