@@ -1,9 +1,5 @@
 #include "witness/direct_file.h"
 
-#include <fcntl.h>
-#include <sys/file.h>
-#include <sys/stat.h>
-
 #include <algorithm>
 #include <bit>
 
@@ -13,6 +9,12 @@ namespace {
 class FullSpeed final : public Pace {
   bool is_urgent() const override { return true; }
 };
+
+template <typename T>
+Result<T> naming(const Path& path, Result<T> result) {
+  if (!result) result.error().message.insert(0, path.string() + ": ");
+  return result;
+}
 
 }  // namespace
 
@@ -39,22 +41,17 @@ Pace& Pace::full_speed() {
   return *pace;
 }
 
-Result<DirectFile> DirectFile::open(const Path& path, int flags) {
+Result<DirectFile> DirectFile::open(const Path& path, int flags, Files& files) {
   DirectFile file;
   file.path_ = path;
-  file.fd_ = CCR_TRY(open_file(path, flags));
-  // Before Linux 6.6 tmpfs refuses the flag, and it has no cache to bypass.
-  if (::fcntl(file.fd_.get(), F_SETFL, O_DIRECT) != 0 && errno != EINVAL) {
-    return fail_errno("cannot use direct I/O on {}", path.string());
-  }
+  file.file_ = CCR_TRY(files.open(path, flags));
   return file;
 }
 
 Result<> DirectFile::read(std::span<uint8_t> to, uint64_t offset, Pace& pace) const {
   for (size_t done = 0, size = 0; done < to.size(); done += size) {
     size = std::min(pace.request_size(), to.size() - done);
-    CCR_TRY(pace.perform(
-        size, [&] { return naming_file(read_at(fd_.get(), to.subspan(done, size), offset + done)); }));
+    CCR_TRY(pace.perform(size, [&] { return naming(path_, file_->read(to.subspan(done, size), offset + done)); }));
   }
   return {};
 }
@@ -62,33 +59,23 @@ Result<> DirectFile::read(std::span<uint8_t> to, uint64_t offset, Pace& pace) co
 Result<> DirectFile::write(ByteView bytes, uint64_t offset, Pace& pace) const {
   for (size_t done = 0, size = 0; done < bytes.size(); done += size) {
     size = std::min(pace.request_size(), bytes.size() - done);
-    CCR_TRY(pace.perform(
-        size, [&] { return naming_file(write_at(fd_.get(), bytes.subspan(done, size), offset + done)); }));
+    CCR_TRY(pace.perform(size, [&] { return naming(path_, file_->write(bytes.subspan(done, size), offset + done)); }));
   }
   return {};
 }
 
 Result<> DirectFile::write_durably(ByteView bytes, uint64_t offset) const {
-  CCR_TRY(naming_file(write_at(fd_.get(), bytes, offset)));
+  CCR_TRY(naming(path_, file_->write(bytes, offset)));
   return sync();
 }
 
-Result<> DirectFile::lock() const {
-  while (::flock(fd_.get(), LOCK_EX) != 0) {
-    if (errno != EINTR) return fail_errno("{}: lock", path_.string());
-  }
-  return {};
-}
-
-Result<> DirectFile::sync() const {
-  if (::fdatasync(fd_.get()) != 0) return fail_errno("{}: sync", path_.string());
-  return {};
-}
+Result<> DirectFile::lock() const { return naming(path_, file_->lock()); }
+Result<> DirectFile::sync() const { return naming(path_, file_->sync()); }
 
 // ext2 and NFS 3 have no fallocate, and posix_fallocate's stand-in does not work with direct I/O.
 Result<> DirectFile::allocate(uint64_t size) const {
-  if (::fallocate(fd_.get(), 0, 0, static_cast<off_t>(size)) == 0) return {};
-  if (errno != EOPNOTSUPP) return fail_errno("{}: allocate", path_.string());
+  if (Result<> done = file_->allocate(0, size); done || done.error().code != EOPNOTSUPP)
+    return naming(path_, std::move(done));
   const uint64_t end = round_up(CCR_TRY(this->size()));
   AlignedBuffer buffer;
   const std::span<uint8_t> zeros = buffer.first(std::max(round_up(size), end) - end);
@@ -98,36 +85,21 @@ Result<> DirectFile::allocate(uint64_t size) const {
 }
 
 void DirectFile::try_to_allocate(uint64_t offset, uint64_t size) const {
-  ::fallocate(fd_.get(), 0, static_cast<off_t>(offset), static_cast<off_t>(size));
+  std::ignore = file_->allocate(offset, size);
 }
 
-Result<> DirectFile::truncate(uint64_t size) const {
-  if (::ftruncate(fd_.get(), static_cast<off_t>(size)) != 0)
-    return fail_errno("{}: truncate", path_.string());
-  return {};
-}
+Result<> DirectFile::truncate(uint64_t size) const { return naming(path_, file_->truncate(size)); }
 
 Result<> DirectFile::deallocate(uint64_t offset, uint64_t size) const {
-  constexpr int kPunch = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
-  if (::fallocate(fd_.get(), kPunch, static_cast<off_t>(offset), static_cast<off_t>(size)) == 0) return {};
-  return errno == EOPNOTSUPP || errno == ENOSPC ? Result<>() : fail_errno("{}: deallocate", path_.string());
+  Result<> done = file_->deallocate(offset, size);
+  if (!done && (done.error().code == EOPNOTSUPP || done.error().code == ENOSPC)) return {};
+  return naming(path_, std::move(done));
 }
 
 Result<uint64_t> DirectFile::allocated_bytes() const {
-  struct stat status{};
-  if (::fstat(fd_.get(), &status) != 0) return fail_errno("{}: stat", path_.string());
-  return status.st_blocks * S_BLKSIZE;
+  return CCR_TRY(naming(path_, file_->sizes())).allocated_bytes;
 }
 
-Result<uint64_t> DirectFile::size() const {
-  struct stat status{};
-  if (::fstat(fd_.get(), &status) != 0) return fail_errno("{}: stat", path_.string());
-  return status.st_size;
-}
-
-Result<> DirectFile::naming_file(Result<> result) const {
-  if (!result) result.error().message.insert(0, path_.string() + ": ");
-  return result;
-}
+Result<uint64_t> DirectFile::size() const { return CCR_TRY(naming(path_, file_->sizes())).bytes; }
 
 }  // namespace ccr::witness

@@ -5,8 +5,8 @@
 #include <functional>
 #include <memory>
 
-#include "base/file.h"
 #include "witness/async_writer.h"
+#include "witness/files.h"
 
 namespace ccr::witness {
 
@@ -56,14 +56,14 @@ class Pace {
 // Offsets, sizes and addresses are multiples of kSectorSize. Several threads may use one file at once.
 class DirectFile {
  public:
-  static Result<DirectFile> open(const Path& path, int flags);
+  static Result<DirectFile> open(const Path& path, int flags, Files& files = Files::of_kernel());
 
   Result<> read(std::span<uint8_t> to, uint64_t offset, Pace& pace) const;
   Result<> write(ByteView bytes, uint64_t offset, Pace& pace) const;
 
   Result<> write_durably(ByteView bytes, uint64_t offset) const;
   bool start_write(AsyncWriter& writer, ByteView bytes, uint64_t offset) const {
-    return writer.start(fd_.get(), bytes, offset);
+    return writer.start(file_->descriptor(), bytes, offset);
   }
   // Waits for whoever has the file locked. A lock lasts until the file is closed and its writes have ended,
   // and an AsyncWriter's may outlive its process.
@@ -78,10 +78,8 @@ class DirectFile {
   const Path& path() const { return path_; }
 
  private:
-  Result<> naming_file(Result<> result) const;
-
   Path path_;
-  Fd fd_;
+  std::unique_ptr<OpenFile> file_;
 };
 
 }  // namespace ccr::witness

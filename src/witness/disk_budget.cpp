@@ -72,7 +72,7 @@ DiskBudget::Room DiskBudget::look() {
   return room();
 }
 
-Result<uint64_t> DiskBudget::free_bytes(uint64_t inodes) const { return room_for_files(folder_, inodes); }
+Result<uint64_t> DiskBudget::free_bytes(uint64_t inodes) const { return files_.free_bytes(folder_, inodes); }
 
 bool DiskBudget::admits(uint64_t bytes, uint64_t held) {
   const Room now = look();

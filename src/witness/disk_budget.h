@@ -12,7 +12,7 @@
 #include <list>
 #include <mutex>
 
-#include "base/file.h"
+#include "witness/files.h"
 
 namespace ccr::witness {
 
@@ -73,10 +73,11 @@ class DiskBudget {
     uint64_t bytes_ = 0;
   };
 
-  explicit DiskBudget(Path folder) : folder_(std::move(folder)) {}
+  explicit DiskBudget(Path folder, Files& files = Files::of_kernel()) : folder_(std::move(folder)), files_(files) {}
 
   Room room() const;
   const Path& folder() const { return folder_; }
+  Files& files() const { return files_; }  // of that disk
 
   // These look.
   Room look();  // the caller holds no lock
@@ -87,6 +88,7 @@ class DiskBudget {
   Room sum_up() const;
 
   const Path folder_;
+  Files& files_;
   std::atomic<uint64_t> lent_bytes_ = 0;
 
   std::mutex looking_;  // so that an older figure never replaces a newer one

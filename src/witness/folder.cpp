@@ -43,18 +43,13 @@ Result<> Folder::remove() const {
 
 Result<std::set<SegmentNumber>> Folder::list_segments() const {
   std::set<SegmentNumber> numbers;
-  for (const Path& file : CCR_TRY(list_directory(path))) {
+  for (const Path& file : CCR_TRY(disk->files().list(path))) {
     const std::string name = file.filename();
     SegmentNumber number = 0;
     std::from_chars(name.data() + (name.find('-') + 1), name.data() + name.size(), number);
     if (segment(number).filename() == name) numbers.insert(number);
   }
   return numbers;
-}
-
-Result<> remove_file(const Path& path) {
-  if (::unlink(path.c_str()) != 0 && errno != ENOENT) return fail_errno("cannot remove {}", path.string());
-  return {};
 }
 
 }  // namespace ccr::witness

@@ -5,6 +5,7 @@
 
 #include "base/file.h"
 #include "protocol/record/record.h"
+#include "witness/direct_file.h"
 #include "witness/disk_budget.h"
 
 namespace ccr::witness {
@@ -25,6 +26,9 @@ struct Folder {
   Path image() const { return path / "image"; }
   Path archived() const { return path / "archived"; }  // empty, and only if an archive may trust its log
   Path segment(SegmentNumber number) const { return path / fmt::format("log-{:08}", number); }
+  Result<DirectFile> open_segment(SegmentNumber number, int flags) const {
+    return DirectFile::open(segment(number), flags, disk->files());
+  }
 
   // One owner at a time, until the descriptor closes. Waits a while for the last owner's threads to end.
   Result<Fd> lock(Duration patience = 10s) const;
@@ -33,7 +37,5 @@ struct Folder {
   Result<> remove() const;  // only what ccr made: any other file stays, and with it the directory
   Result<std::set<SegmentNumber>> list_segments() const;
 };
-
-Result<> remove_file(const Path& path);  // one that is missing is no error
 
 }  // namespace ccr::witness

@@ -31,7 +31,7 @@ struct Scan {
 
 Result<Scan> scan_segment(const Folder& folder, SegmentNumber number) {
   // A write of a process that died must not land after this reading, and over its successor's.
-  CCR_TRY(DirectFile::open(folder.segment(number), O_WRONLY).and_then(&DirectFile::lock));
+  CCR_TRY(folder.open_segment(number, O_WRONLY).and_then(&DirectFile::lock));
   SegmentReader reader = CCR_TRY(SegmentReader::open(folder, number, Pace::full_speed()));
   Scan scan{number, reader.read_capacity()};
   while (!scan.closed) {
@@ -134,7 +134,7 @@ class Recovery {
 
   Result<> summarize() {
     for (SegmentNumber number = first_; number < scans_.front().number; ++number) {
-      const DirectFile file = CCR_TRY(DirectFile::open(folder_.segment(number), O_RDONLY));
+      const DirectFile file = CCR_TRY(folder_.open_segment(number, O_RDONLY));
       end_.segments.push_back({number, CCR_TRY(file.size()), end_.state.released.index});
     }
     for (const Scan& scan : scans_) {
@@ -147,7 +147,7 @@ class Recovery {
   // the segment before the current one.
   Result<> reopen(const Scan& current) {
     for (const Scan& scan : scans_) {
-      end_.current.file = CCR_TRY(DirectFile::open(folder_.segment(scan.number), O_WRONLY));
+      end_.current.file = CCR_TRY(folder_.open_segment(scan.number, O_WRONLY));
       CCR_TRY(end_.current.file.sync());
     }
     CCR_TRY(end_.current.file.lock());
@@ -257,7 +257,7 @@ Result<FoundEntry> find_last_entry(const Folder& folder, const LogRange& range, 
 
 Result<Entry> reread_entry(const Folder& folder, protocol::Index index, const EntryPlace& place,
                            AlignedBuffer& buffer, Pace& pace) {
-  const DirectFile file = CCR_TRY(DirectFile::open(folder.segment(place.segment), O_RDONLY));
+  const DirectFile file = CCR_TRY(folder.open_segment(place.segment, O_RDONLY));
   const uint64_t lead = place.offset % kSectorSize;
   const std::span<uint8_t> sectors = buffer.first(round_up(lead + place.size));
   CCR_TRY(file.read(sectors, place.offset - lead, pace));

@@ -8,8 +8,6 @@ namespace {
 using protocol::Entry;
 using protocol::Index;
 
-constexpr uint64_t kBatchTarget = kMiB;        // a batch takes no more steps once it has this much
-constexpr uint64_t kClosingSlack = 16 * kKiB;  // a segment with less room is closed: growing it would be slow
 constexpr uint64_t kMostForLoop = 128 * kKiB;  // to copy and checksum on the event loop
 // Damage to the very last batch would look like a torn write. So when the log falls quiet, an empty one
 // follows.
@@ -28,8 +26,7 @@ bool was_cut_short(int result) {
 LogWriter::LogWriter(protocol::CopyId copy, LogEnd end, SegmentSupply& supply, Catalog& catalog,
                      Merger& merger, RecordFile& record, Background& background, OpenAsyncWriter open_async,
                      Duration quick_write)
-    : copy_(copy),
-      supply_(supply),
+    : supply_(supply),
       catalog_(catalog),
       merger_(merger),
       record_(record),
@@ -40,13 +37,11 @@ LogWriter::LogWriter(protocol::CopyId copy, LogEnd end, SegmentSupply& supply, C
       released_(base_),
       unreleased_(std::move(end.unreleased)),
       mark_(base_),
-      state_(end.state),
-      cuts_(std::move(end.cuts)),
-      segment_(std::move(end.current)) {}
+      appender_(copy, end, *this) {}
 
 void LogWriter::start_at(const protocol::Position& position) { base_ = position; }
 
-Ticket LogWriter::accept_term(protocol::Term term) { return stage(AcceptTerm{term}); }
+Ticket LogWriter::accept_term(protocol::Term term) { return stage(LogStep::AcceptTerm{term}); }
 
 Ticket LogWriter::append(const Entry& entry) {
   CCR_CHECK(entry.follows(unreleased_.empty() ? base_ : unreleased_.back()));
@@ -58,7 +53,7 @@ Ticket LogWriter::append(const Entry& entry) {
 Ticket LogWriter::truncate(Index keep_through) {
   CCR_CHECK(keep_through >= base_.index);
   unreleased_.resize(std::min(unreleased_.size(), keep_through - base_.index));
-  return stage(Truncate{keep_through});
+  return stage(LogStep::Truncate{keep_through});
 }
 
 void LogWriter::release(Index index) {
@@ -86,7 +81,7 @@ void LogWriter::collect() {
   std::unique_lock lock(mutex_);
   const std::optional<int> result = turn_ == Turn::kAsync ? async_->take_result() : std::nullopt;
   if (!result) return;
-  if (std::cmp_equal(*result, write_->sectors.size())) {
+  if (std::cmp_equal(*result, appender_.in_hand()->sectors.size())) {
     finish();
     quiet_since_ = Clock::now();
     turn_ = Turn::kNobody;
@@ -94,7 +89,7 @@ void LogWriter::collect() {
   }
   if (!was_cut_short(*result)) {
     errno = -*result;
-    background_.stop(fail_errno("{}: write", segment_.file.path().string()).value());
+    background_.stop(fail_errno("{}: write", appender_.segment().file.path().string()).value());
   }
   turn_ = Turn::kThread;
   wake_thread(std::move(lock));
@@ -105,7 +100,7 @@ void LogWriter::interrupt() {
   changed_.notify_one();
 }
 
-Ticket LogWriter::stage(Action action) {
+Ticket LogWriter::stage(LogStep::Action action) {
   staged_.push_back({std::move(action), released_});
   return ++last_ticket_;
 }
@@ -124,18 +119,18 @@ void LogWriter::dispatch(Lock lock) {
 
 // Ordering a segment starts a thread, and taking one may wait for the disk.
 bool LogWriter::is_routine() const {
-  return async_ != nullptr && queued_bytes_ <= kMostForLoop && !supply_.must_order(segment_) &&
-         !record_.is_behind() && segment_.end + kClosingSlack + queued_bytes_ <= segment_.capacity;
+  return async_ != nullptr && queued_bytes_ <= kMostForLoop && !supply_.must_order(appender_.segment()) &&
+         !record_.is_behind() && appender_.fits_segment(queued_bytes_);
 }
 
 // After a failure the batch is left for the thread.
 bool LogWriter::start_async() {
-  take_steps();
-  return encode() && segment_.file.start_write(*async_, write_->sectors, segment_.end);
+  appender_.take_steps(queue_, mark_);
+  return appender_.encode() && appender_.start_write(*async_);
 }
 
 void LogWriter::write_on_loop(Lock lock) {
-  take_steps();
+  appender_.take_steps(queue_, mark_);
   turn_ = Turn::kLoop;
   lock.unlock();
   if (const Result<> written = write_and_wait(); !written) return background_.stop(written.error());
@@ -168,11 +163,11 @@ Result<> LogWriter::run() {
   std::unique_lock lock(mutex_);
   async_ = async.get();
   while (await_turn(lock)) {
-    if (!write_) take_steps();
-    needs_seal_ = write_->step_count > 0;
+    if (!appender_.in_hand()) appender_.take_steps(queue_, mark_);
+    needs_seal_ = appender_.in_hand()->step_count > 0;
     lock.unlock();
     CCR_TRY(write_and_wait());
-    supply_.look_ahead(segment_, usual_batch_bytes_);
+    supply_.look_ahead(appender_.segment(), usual_batch_bytes_);
     merger_.consider();
     lock.lock();
     quiet_since_ = Clock::now();
@@ -181,7 +176,7 @@ Result<> LogWriter::run() {
   async_ = nullptr;
   if (!background_.stopped()) {
     running_ = false;
-    frame_ = SectorFrame();
+    appender_.free_memory();
     return {};
   }
   const bool is_in_flight = std::exchange(turn_, Turn::kThread) == Turn::kAsync;
@@ -204,88 +199,34 @@ bool LogWriter::await_turn(Lock& lock) {
   return false;
 }
 
-// A full disk takes no more entries. But a restore needs a new term, and the segment's slack has room for a
-// few.
 Result<> LogWriter::write_and_wait() {
-  const bool has_entries = !write_->batch.entries.empty();
-  if (has_entries && record_.is_behind()) CCR_TRY(record_.catch_up());
-  std::optional<Segment> next;
-  if (segment_.end + kClosingSlack + write_->entry_bytes > segment_.capacity) {
-    Result<Segment> taken = supply_.take(segment_.number + 1);
-    if (!taken && (has_entries || !is_lack_of_room(taken.error()))) return tl::unexpected(taken.error());
-    if (!taken && !write_->is_needed && !follows_entries_) return skip_write();
-    if (taken) next = std::move(*taken);
-  }
-  write_->batch.closes_segment = next.has_value();
-  CCR_TRY(encode());
+  if (!appender_.in_hand()->batch.entries.empty() && record_.is_behind()) CCR_TRY(record_.catch_up());
+  CCR_TRY(appender_.encode());
   const Time began = Clock::now();
-  CCR_TRY(segment_.file.write_durably(write_->sectors, segment_.end));
+  CCR_TRY(appender_.write());
   write_time_ += (std::min(Clock::now() - began, kStalledWrite) - write_time_) / 8;
-  const bool is_awaited = write_->step_count > 0;
+  const bool is_awaited = appender_.in_hand()->step_count > 0;
   finish();
   if (is_awaited) background_.wake();
-  if (next) segment_ = std::move(*next);
   return {};
 }
 
-Result<> LogWriter::skip_write() {
-  CCR_TRY(segment_.file.sync());
-  durable_ += write_->step_count;
-  write_.reset();
-  background_.wake();
-  return {};
-}
-
-void LogWriter::take_steps() {
-  Write& write = write_.emplace(Write());
-  for (; !queue_.empty() && write.entry_bytes < kBatchTarget; queue_.pop_front())
-    add_step(queue_.front(), write);
-  if (queue_.empty()) state_.released = mark_;
-  write.batch.state = state_;
-}
-
-void LogWriter::add_step(Step& step, Write& write) {
-  ++write.step_count;
-  state_.released = step.released;
-  if (auto* entry = std::get_if<Entry>(&step.action)) {
-    state_.last_index = entry->position.index;
-    ++state_.next_serial;
-    write.is_needed = true;
-    write.entry_bytes += size_of(*entry);
-    write.batch.entries.push_back(std::move(*entry));
-  } else if (const auto* accept = std::get_if<AcceptTerm>(&step.action)) {
-    write.is_needed |= accept->term > state_.term;
-    state_.term = std::max(state_.term, accept->term);
-  } else if (const Index keep_through = std::get<Truncate>(step.action).keep_through;
-             keep_through < state_.last_index) {
-    state_.last_index = keep_through;
-    cuts_.push_back({state_.next_serial, keep_through});
-    write.batch.cuts = cuts_;
-    write.is_needed = true;
-  }
-}
-
-Result<> LogWriter::encode() {
-  Batch& batch = write_->batch;
-  if (segment_.end == kFirstBatchOffset) {
-    if (const ManifestPtr manifest = catalog_.manifest()) {
-      std::erase_if(cuts_, [&](const Cut& cut) { return cut.before <= manifest->log_start.serial; });
-    }
-    batch.cuts = cuts_;
-  }
-  batch.encode(frame_.begin(batch.most_encoded_bytes()));
-  write_->sectors = CCR_TRY(frame_.seal(kBatchFrame, batch_place(copy_, segment_.number, segment_.end)));
-  return {};
-}
-
+// The catalog must have a batch before anybody learns that it is durable.
 void LogWriter::finish() {
-  catalog_.note_batch(write_->batch, segment_.number, write_->sectors.size());
-  segment_.end += write_->sectors.size();
-  usual_batch_bytes_ = (15 * usual_batch_bytes_ + write_->sectors.size()) / 16;
-  follows_entries_ = !write_->batch.entries.empty();
-  queued_bytes_ -= write_->entry_bytes;
-  durable_ += write_->step_count;
-  write_.reset();
+  const uint64_t step_count = appender_.in_hand()->step_count;
+  queued_bytes_ -= appender_.in_hand()->entry_bytes;
+  appender_.finish();
+  durable_ += step_count;
+}
+
+Serial LogWriter::first_serial() const {
+  const ManifestPtr manifest = catalog_.manifest();
+  return manifest ? manifest->log_start.serial : 0;
+}
+
+void LogWriter::on_durable(const Batch& batch, SegmentNumber segment, uint64_t bytes) {
+  catalog_.note_batch(batch, segment, bytes);
+  usual_batch_bytes_ = (15 * usual_batch_bytes_ + bytes) / 16;
 }
 
 }  // namespace ccr::witness

@@ -1,19 +1,17 @@
-// Appends to the log. The event loop queues steps, and all that wait go out as one batch, with one write in
+// Decides when the log is written, and by whom. The event loop queues steps, and all that wait go out as one batch, with one write in
 // flight. The loop starts the usual small batch itself, through an AsyncWriter, or writes it outright if the
 // disk is quick. A thread writes whatever might block or take long, and everything if there is no
 // AsyncWriter. That thread ends when the workload falls idle. All public calls are the event loop's.
 #pragma once
 
-#include <variant>
-
+#include "witness/log_appender.h"
 #include "witness/merger.h"
 #include "witness/record_file.h"
-#include "witness/sector_frame.h"
 #include "witness/store.h"
 
 namespace ccr::witness {
 
-class LogWriter {
+class LogWriter final : LogAppender::Owner {
  public:
   LogWriter(protocol::CopyId copy, LogEnd end, SegmentSupply& supply, Catalog& catalog, Merger& merger,
             RecordFile& record, Background& background, OpenAsyncWriter open_async, Duration quick_write);
@@ -34,29 +32,14 @@ class LogWriter {
   uint64_t queued_bytes() const { return queued_bytes_; }
 
  private:
-  struct AcceptTerm {
-    protocol::Term term;
-  };
-  struct Truncate {
-    protocol::Index keep_through;
-  };
-  using Action = std::variant<AcceptTerm, protocol::Entry, Truncate>;
-  struct Step {
-    Action action;
-    protocol::Position released;
-  };
-  // A batch, from when it leaves the queue until it is durable.
-  struct Write {
-    Batch batch;
-    uint64_t step_count = 0;
-    uint64_t entry_bytes = 0;
-    bool is_needed = false;  // more than a test of the disk, a release mark, or the seal of those
-    ByteView sectors;
-  };
   enum class Turn : uint8_t { kNobody, kAsync, kLoop, kThread };
   using Lock = std::unique_lock<std::mutex>;
 
-  Ticket stage(Action action);
+  Result<Segment> take_segment(SegmentNumber number) override { return supply_.take(number); }
+  Serial first_serial() const override;
+  void on_durable(const Batch& batch, SegmentNumber segment, uint64_t bytes) override;
+
+  Ticket stage(LogStep::Action action);
   void dispatch(Lock lock);
   bool is_routine() const;
   bool start_async();
@@ -67,14 +50,8 @@ class LogWriter {
   Result<> run();
   bool await_turn(Lock& lock);
   Result<> write_and_wait();
-  Result<> skip_write();
-
-  void take_steps();
-  void add_step(Step& step, Write& write);
-  Result<> encode();
   void finish();
 
-  const protocol::CopyId copy_;
   SegmentSupply& supply_;
   Catalog& catalog_;
   Merger& merger_;
@@ -89,13 +66,13 @@ class LogWriter {
   protocol::Position base_;  // what unreleased_ follows
   Ticket last_ticket_ = 0;
   bool may_wait_ = true;
-  std::vector<Step> staged_;
+  std::vector<LogStep> staged_;
   protocol::Position released_;  // nothing until the first release
   std::deque<protocol::Position> unreleased_;
 
   std::mutex mutex_;
   std::condition_variable changed_;
-  std::deque<Step> queue_;
+  std::deque<LogStep> queue_;
   protocol::Position mark_;  // the release mark that follows all of the queue
   bool needs_seal_ = false;  // the last batch has nothing after it, or the mark has moved since
   Time quiet_since_;
@@ -104,15 +81,10 @@ class LogWriter {
   Turn turn_ = Turn::kNobody;
 
   // The thread's during its turn, and otherwise under the mutex.
-  LogState state_;
+  LogAppender appender_;
   Duration write_time_ = 100us;  // lately, of those that were waited for
   uint64_t untimed_writes_ = 0;
   uint64_t usual_batch_bytes_ = 0;
-  bool follows_entries_ = false;  // the last batch had some
-  Cuts cuts_;
-  Segment segment_;
-  std::optional<Write> write_;
-  SectorFrame frame_;
 };
 
 }  // namespace ccr::witness

@@ -25,7 +25,7 @@ Result<> write_segment_header(protocol::CopyId copy, const Segment& segment) {
 }
 
 Result<SegmentReader> SegmentReader::open(const Folder& folder, SegmentNumber number, Pace& pace) {
-  DirectFile file = CCR_TRY(DirectFile::open(folder.segment(number), O_RDONLY));
+  DirectFile file = CCR_TRY(folder.open_segment(number, O_RDONLY));
   const uint64_t whole_sectors = CCR_TRY(file.size()) / kSectorSize * kSectorSize;
   return SegmentReader(std::move(file), folder.copy, number, whole_sectors, pace);
 }

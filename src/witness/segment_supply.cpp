@@ -24,14 +24,8 @@ constexpr Duration kLongestRest = 20ms;
 Result<Segment> make_durable(const Folder& folder, Segment segment) {
   CCR_TRY(segment.file.lock());
   CCR_TRY(write_segment_header(folder.copy, segment));
-  CCR_TRY(sync_directory(folder.path));
+  CCR_TRY(folder.disk->files().sync_directory(folder.path));
   return segment;
-}
-
-Result<Segment> create(const Folder& folder, SegmentNumber number, uint64_t capacity) {
-  DirectFile file = CCR_TRY(DirectFile::open(folder.segment(number), O_WRONLY | O_CREAT | O_EXCL));
-  CCR_TRY(file.allocate(capacity));
-  return make_durable(folder, {std::move(file), number, capacity});
 }
 
 Result<> write_zeros(const Segment& segment, uint64_t offset, AlignedBuffer& buffer) {
@@ -52,8 +46,14 @@ Result<Segment> reuse(const Folder& folder, SegmentNumber old_number, SegmentNum
 
 }  // namespace
 
+Result<Segment> create_segment(const Folder& folder, SegmentNumber number, uint64_t capacity) {
+  DirectFile file = CCR_TRY(folder.open_segment(number, O_WRONLY | O_CREAT | O_EXCL));
+  CCR_TRY(file.allocate(capacity));
+  return make_durable(folder, {std::move(file), number, capacity});
+}
+
 Result<Segment> create_first_segment(const Folder& folder) {
-  Segment segment = CCR_TRY(create(folder, 0, kSmallestCapacity));
+  Segment segment = CCR_TRY(create_segment(folder, 0, kSmallestCapacity));
   AlignedBuffer buffer;
   CCR_TRY(write_zeros(segment, kFirstBatchOffset, buffer));
   return segment;
@@ -133,7 +133,7 @@ Result<Segment> SegmentSupply::prepare(SegmentNumber number, Duration time_to_ze
     return reuse(folder_, *spare, number, usual_capacity_ = full_capacity_);
   const uint64_t wanted = std::min(full_capacity_, kSmallestCapacity << std::min<uint64_t>(number, 16));
   usual_capacity_ = std::clamp(affordable, kSmallestCapacity, wanted);
-  Segment segment = CCR_TRY(create(folder_, number, usual_capacity_));
+  Segment segment = CCR_TRY(create_segment(folder_, number, usual_capacity_));
   folder_.disk->look();
   CCR_TRY(zero(segment, time_to_zero));
   return segment;

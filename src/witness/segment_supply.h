@@ -10,6 +10,7 @@
 
 namespace ccr::witness {
 
+Result<Segment> create_segment(const Folder& folder, SegmentNumber number, uint64_t capacity);  // durably
 Result<Segment> create_first_segment(const Folder& folder);
 
 class SegmentSupply {

@@ -2,11 +2,9 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <unistd.h>
 
 #include "base/hash.h"
 #include "witness/direct_file.h"
-#include "witness/folder.h"
 
 namespace ccr::witness {
 namespace {
@@ -21,15 +19,13 @@ constexpr uint64_t kFolderId = 0;  // among the unread, while it cannot be liste
 }  // namespace
 
 void Stopgaps::find_files() {
-  const Result<std::vector<Path>> paths = list_directory(folder_);
+  const Result<std::vector<Path>> paths = disk_.files().list(folder_);
   std::map<uint64_t, Unread> found;
   if (!paths && paths.error().code != ENOENT)
-    found[kFolderId] = {folder_, 0, paths.error(), Clock::now() + kRetryInterval};
+    found[kFolderId] = {folder_, 0, paths.error(), clock_() + kRetryInterval};
   for (const Path& path : paths.value_or(std::vector<Path>())) {
     const uint64_t id = std::strtoull(path.filename().c_str(), nullptr, 16);
-    std::error_code error;
-    const uint64_t bytes = std::filesystem::file_size(path, error);
-    if (path == path_of(id)) found[id] = {path, error ? 0 : bytes};
+    if (path == path_of(id)) found[id] = {path, disk_.files().size(path).value_or(0)};
   }
   const std::scoped_lock lock(mutex_);
   unread_ = std::move(found);
@@ -59,7 +55,7 @@ bool Stopgaps::read_next(Time now) {
       spdlog::warn("cannot use the stopgap log {}, which is kept: {}", unread.path.string(),
                    batches.error().message);
     }
-    unread.next_try = std::max(now, Clock::now()) + kRetryInterval;
+    unread.next_try = std::max(now, clock_()) + kRetryInterval;
     return true;
   }
   unread_.erase(due);
@@ -85,18 +81,18 @@ tl::unexpected<Error> Stopgaps::distrust_files(protocol::WorkloadId workload, co
 }
 
 Result<std::vector<StopgapBatch>> Stopgaps::read_batches(uint64_t id) const {
-  return decode_stopgap(id, CCR_TRY(read_file(path_of(id), kFullBytes + kStopgapFrame.max_size)));
+  return decode_stopgap(id, CCR_TRY(disk_.files().read(path_of(id), kFullBytes + kStopgapFrame.max_size)));
 }
 
 Result<uint64_t> Stopgaps::make_blank() const {
   const uint64_t id = random_id();
-  CCR_TRY(make_private_directory(folder_));
-  const DirectFile file = CCR_TRY(DirectFile::open(path_of(id), O_WRONLY | O_CREAT | O_EXCL));
+  CCR_TRY(disk_.files().make_directory(folder_));
+  const DirectFile file = CCR_TRY(DirectFile::open(path_of(id), O_WRONLY | O_CREAT | O_EXCL, disk_.files()));
   AlignedBuffer zeros;
   const Result<> made = file.write_durably(zeros.padded(Bytes(kBlankBytes)), 0).and_then([&] {
-    return sync_directory(folder_);
+    return disk_.files().sync_directory(folder_);
   });
-  if (!made) std::ignore = remove_file(path_of(id));
+  if (!made) std::ignore = disk_.files().remove(path_of(id));
   return made.map([&] { return id; });
 }
 
@@ -144,7 +140,7 @@ Result<Stopgaps::File*> Stopgaps::take_file(protocol::WorkloadId workload) {
 Result<uint64_t> Stopgaps::write(const File& file, const StopgapBatch& batch) const {
   SectorFrame frame;
   const ByteView sectors = CCR_TRY(encode(batch, file.id, file.end, frame));
-  const DirectFile opened = CCR_TRY(DirectFile::open(path_of(file.id), O_WRONLY));
+  const DirectFile opened = CCR_TRY(DirectFile::open(path_of(file.id), O_WRONLY, disk_.files()));
   CCR_TRY(opened.write_durably(sectors, file.end));
   return sectors.size();
 }
@@ -171,7 +167,10 @@ void Stopgaps::look_for_moved_files() {
     if (!file.stretches.empty()) is_away[file.id] = false;
   }
   lock.unlock();
-  for (auto& [id, away] : is_away) away = ::access(path_of(id).c_str(), F_OK) != 0 && errno == ENOENT;
+  for (auto& [id, away] : is_away) {
+    const Result<uint64_t> size = disk_.files().size(path_of(id));
+    away = !size && size.error().code == ENOENT;
+  }
   lock.lock();
   for (File& file : files_) file.is_away = is_away[file.id];
 }
@@ -257,7 +256,7 @@ void Stopgaps::remove_if(const std::function<bool(const File&)>& goes) {
       return true;
     });
   }
-  for (const uint64_t id : ids) std::ignore = remove_file(path_of(id));
+  for (const uint64_t id : ids) std::ignore = disk_.files().remove(path_of(id));
 }
 
 }  // namespace ccr::witness

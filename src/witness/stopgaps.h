@@ -7,6 +7,7 @@
 #include <map>
 #include <mutex>
 
+#include "base/time.h"
 #include "witness/disk_budget.h"
 #include "witness/stopgap_file.h"
 
@@ -14,7 +15,9 @@ namespace ccr::witness {
 
 class Stopgaps {
  public:
-  Stopgaps(Path folder, DiskBudget& disk) : folder_(std::move(folder)), disk_(disk) {}
+  // The files are those of `disk`.
+  Stopgaps(Path folder, DiskBudget& disk, std::function<Time()> clock = Clock::now)
+      : folder_(std::move(folder)), disk_(disk), clock_(std::move(clock)) {}
 
   struct Unread {
     Path path;
@@ -73,6 +76,7 @@ class Stopgaps {
 
   const Path folder_;
   DiskBudget& disk_;
+  const std::function<Time()> clock_;
   std::mutex mutex_;
   std::list<File> files_;
   std::map<uint64_t, Unread> unread_;

@@ -4,7 +4,7 @@ add_library(ccr_simulator OBJECT ${sources} ${PROJECT_SOURCE_DIR}/src/cli/recove
             ${PROJECT_SOURCE_DIR}/src/cli/evidence.cpp ${PROJECT_SOURCE_DIR}/src/cli/best_copy.cpp
             ${PROJECT_SOURCE_DIR}/src/cli/fence.cpp
             ${PROJECT_SOURCE_DIR}/src/copy/shared_link.cpp)
-target_link_libraries(ccr_simulator PUBLIC ccr_options ccr_protocol tcp_stand_in)
+target_link_libraries(ccr_simulator PUBLIC ccr_options ccr_protocol ccr_witness tcp_stand_in)
 
 ccr_program(ccr-sim SOURCES main.cpp LINKS ccr_simulator CLI11::CLI11)
 file(GLOB scenarios CONFIGURE_DEPENDS *_test.cpp)

@@ -323,7 +323,7 @@ Ticket Copy::store_truncation(Index keep_through) {
 
 void Copy::apply(const Entry& entry) {
   if (disk_) {
-    if (entry.position.ends_epoch != 0) applied_ = entry.position;
+    if (entry.position.ends_epoch != 0) disk_->release(applied_ = entry.position);
     return;
   }
   require(entry.follows(applied_), "R5: entry {} was applied out of order", entry.position.index);

@@ -9,17 +9,48 @@ void Snapshot::apply(const Entry& entry) {
   image.apply(entry.pages());
 }
 
+Disk::Disk(Facts& facts, bool has_files)
+    : facts_(facts), files_(has_files ? std::make_unique<LogFiles>(facts.member.id) : nullptr) {}
+
 void Disk::seed(const Snapshot& base) {
   contents_.base = base;
+  if (files_) files_->seed(base.checkpoint.position);
   persist(0);
 }
 
 Ticket Disk::write(Write write) {
   unsynced_.push_back(std::move(write));
+  if (files_) marks_.push_back(released_);
   return synced_ + unsynced_.size();
 }
 
+LogFiles::Steps Disk::take_steps(size_t count) {
+  using witness::LogStep;
+  LogFiles::Steps steps;
+  for (size_t next = 0; next < count; ++next, marks_.pop_front()) {
+    const auto add = [&](LogStep::Action action) { steps.push_back({std::move(action), marks_.front()}); };
+    std::visit(Overloaded{[&](const Fence& fence) { add(LogStep::AcceptTerm{fence.term}); },
+                          [&](const Entry& entry) { add(*entry.read_back()); },
+                          [&](const Truncation& cut) { add(LogStep::Truncate{cut.keep_through}); },
+                          [](const auto&) {}},
+               unsynced_[next]);
+  }
+  return steps;
+}
+
+void Disk::reopen_files() {
+  if (!files_) return;
+  released_ = {};
+  LogFiles::Found found = files_->reopen();
+  std::erase_if(found.entries,
+                [&](const Position& one) { return one.index <= contents_.base.checkpoint.position.index; });
+  require(found.term == contents_.term, "a log's files have term {}, not {}", found.term, contents_.term);
+  require(std::ranges::equal(found.entries, contents_.log, {}, {}, &Entry::position),
+          "a log's files have other entries than were synced");
+}
+
 void Disk::persist(size_t count) {
+  if (files_) files_->write(take_steps(count));
   std::deque<Entry>& log = contents_.log;
   const Position& base = contents_.base.checkpoint.position;
   for (; count > 0; --count, ++synced_, unsynced_.pop_front()) {
@@ -49,8 +80,10 @@ Ticket Disk::sync(Random& random) {
 
 void Disk::crash(Random& random) {
   persist(random.below(unsynced_.size() + 1));
+  if (files_) files_->tear(take_steps(unsynced_.size()));
   unsynced_.clear();
   synced_ = 0;
+  reopen_files();
 }
 
 void Disk::merge_through(Index index) {
@@ -60,6 +93,7 @@ void Disk::merge_through(Index index) {
        log.pop_front()) {
     contents_.base.apply(log.front());
   }
+  if (files_) files_->merge_through(contents_.base.checkpoint.position.index);
 }
 
 Snapshot Disk::read(Index index) const {
@@ -72,12 +106,16 @@ Snapshot Disk::read(Index index) const {
 }
 
 void Disk::back_up() {
-  if (facts_.whole) backup_ = contents_;
+  if (!facts_.whole) return;
+  backup_ = contents_;
+  if (files_) files_->back_up();
 }
 
 bool Disk::roll_back() {
   if (!backup_) return false;
   contents_ = *backup_;
+  if (files_) files_->roll_back();
+  reopen_files();
   facts_.rolled_back = facts_.went_back = true;
   facts_.member.boot = 0;
   persist(0);

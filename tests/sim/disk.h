@@ -1,7 +1,8 @@
 // A witness's files, or a bridge's. Writes become durable in order, and a crash keeps any prefix of those
-// that were not: a torn write fails its checksum, and ends the log.
+// that were not: a torn write fails its checksum, and ends the log. LogFiles must agree with that model.
 #pragma once
 
+#include "tests/sim/log_files.h"
 #include "tests/sim/toy_guest.h"
 
 namespace ccr::sim {
@@ -33,10 +34,11 @@ class Disk {
   };
   using Write = std::variant<Fence, Entry, Truncation, ReleaseMark, Record>;
 
-  explicit Disk(Facts& facts) : facts_(facts) {}
+  explicit Disk(Facts& facts, bool has_files = true);  // they take time, so only some disks have them
 
   void seed(const Snapshot& base);
   Ticket write(Write write);
+  void release(const Position& position) { released_ = position; }
   bool dirty() const { return !unsynced_.empty(); }
   Ticket sync(Random& random);  // of some writes
   void crash(Random& random);
@@ -51,12 +53,17 @@ class Disk {
 
  private:
   void persist(size_t count);
+  LogFiles::Steps take_steps(size_t count);  // of the first so many writes
+  void reopen_files();
 
   Facts& facts_;
   Contents contents_;
   std::optional<Contents> backup_;
   std::deque<Write> unsynced_;
   Ticket synced_ = 0;
+  std::unique_ptr<LogFiles> files_;
+  Position released_;
+  std::deque<Position> marks_;  // one for each of unsynced_
 };
 
 }  // namespace ccr::sim

@@ -5,7 +5,10 @@ namespace ccr::sim {
 
 void Copy::write_stopgap(Term term, Mark after, std::vector<Entry> entries) {
   post(sync_time(), [=, this, generation = generation_of(node_->record())] {
-    if (host_.disk_full) return node_->on_stopgap_written(term, fail("its disk is full"), now());
+    if (host_.disk_full) {
+      observer_.stopgap_on(machine().name()).fail_to_append(generation, after, entries);
+      return node_->on_stopgap_written(term, fail("its disk is full"), now());
+    }
     if (host_.disk_stalls > 0) return write_stopgap(term, after, entries);
     observer_.stopgap_on(machine().name()).append(generation, after, entries);
     node_->on_stopgap_written(term, {}, now());
@@ -20,10 +23,7 @@ Mark Copy::extend(const control::Extension& request) {
   if (chain.empty() || chain.back().last < request.least) return {};
   if (request.dry_run) return chain.back().last;
   for (const Stretch& stretch : chain) {
-    std::vector<Entry> entries;
-    for (Mark next{stretch.last.term, stretch.after.index + 1}; stretch.has(next); ++next.index)
-      entries.push_back(
-          *observer_.stopgap_on(stretch.address).entries.at({stretch.generation, next}).read_back());
+    const std::vector<Entry> entries = observer_.stopgap_on(stretch.address).read(stretch);
     if (!replica->extend(entries, chain.back().last, request.released)) return {};
   }
   while (disk_->dirty()) replica->on_stored(disk_->sync(world_.random));
