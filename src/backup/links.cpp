@@ -1,6 +1,16 @@
 #include "backup/links.h"
 
 namespace ccr::backup {
+namespace {
+
+// A host cannot say why to a reader that takes nothing.
+Error explain_cut(Error error) {
+  if (error.code == ECONNRESET)
+    error.message += "; that host has stopped, or its disk had no room to keep the epoch for so slow a reader";
+  return error;
+}
+
+}  // namespace
 
 Result<> send_reply(net::BlockingLink& link, Reply kind, ByteView body) {
   const auto tag = static_cast<uint8_t>(kind);
@@ -36,7 +46,7 @@ Source receive_file(net::BlockingLink& link, std::function<Result<>(const Receiv
   return [&link, watch = std::move(watch),
           unread = ByteView()](std::span<uint8_t> to) mutable -> Result<size_t> {
     while (unread.empty()) {
-      const Received received = CCR_TRY(receive_reply(link));
+      const Received received = CCR_TRY(receive_reply(link).map_error(explain_cut));
       if (received.kind == Reply::kDone) return 0;
       if (watch) CCR_TRY(watch(received));
       if (received.kind == Reply::kBytes) unread = received.body;

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <condition_variable>
+
 #include "base/json.h"
 #include "base/stop.h"
 #include "control/extension.h"
@@ -90,8 +92,32 @@ class Extender {
   protocol::Index released_;
 };
 
+// A witness takes one extension at a time, since a second could not check entries that the first has had
+// merged. Each ends by itself once a link or the disk stalls.
+class Turn {
+ public:
+  explicit Turn(protocol::CopyId witness) : witness_(witness) {
+    std::unique_lock lock(mutex);
+    ended.wait(lock, [&] { return taken.insert(witness).second; });
+  }
+  Turn(const Turn&) = delete;
+  ~Turn() {
+    const std::scoped_lock lock(mutex);
+    taken.erase(witness_);
+    ended.notify_all();
+  }
+
+ private:
+  static inline std::mutex mutex;
+  static inline std::condition_variable ended;
+  static inline std::set<protocol::CopyId> taken;
+
+  const protocol::CopyId witness_;
+};
+
 // Returns the copy's new last entry, or no mark if it stays as it is.
 Result<Mark> extend(Services& services, Copies& copies, const control::Extension& request) {
+  const Turn turn(request.witness.id);
   const std::optional<CopyRef> witness = copies.find(request.witness.id);
   if (!witness) return fail("there is no such copy");
   const Result<Chain> chain = find_chain(*witness, request.stretches);
