@@ -41,12 +41,15 @@ double second_number_in(const Fd& file) {
   return number;
 }
 
-}  // namespace
-
-void lower_priority() {
-  Attributes attributes{.niceness = std::max(::getpriority(PRIO_PROCESS, 0), kLowNiceness)};
+void run_as_batch(int least_niceness) {
+  Attributes attributes{.niceness = std::max(::getpriority(PRIO_PROCESS, 0), least_niceness)};
   ::syscall(SYS_sched_setattr, 0, &attributes, 0);  // a refusal only costs time
 }
+
+}  // namespace
+
+void lower_priority() { run_as_batch(kLowNiceness); }
+void give_way_on_wakeups() { run_as_batch(0); }
 
 Boost::Boost(int thread)
     : thread_(thread),

@@ -9,6 +9,9 @@ namespace ccr {
 // The calling thread, and those that it starts, give way to threads that a reply may be waiting for. It needs
 // no privileges, and there is no way back.
 void lower_priority();
+// The same at each wake-up, but on busy cores they keep their share: for work that replies wait for in the
+// end.
+void give_way_on_wakeups();
 
 // Raises a thread above the usual priority. That needs CAP_SYS_NICE or room in RLIMIT_NICE, and a refusal
 // only costs time. What the thread starts has no boost, and a thread whose operator has given it another

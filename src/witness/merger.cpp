@@ -168,7 +168,8 @@ std::optional<Merger::Task> Merger::next_task(const DiskBudget::Room& room, uint
     return Task::kTidy;
   if (room_.is_short(room) && catalog_.is_pinned()) return Task::kOutwaitReaders;
   const bool may_fit = room.free > kBlockSize && (Clock::now() >= retry_at_ || room.free >= retry_with_);
-  if (room.wants_merge(mergeable) && may_fit) return Task::kMergeForRoom;
+  const bool may_wait = awaits_renewal_ && mergeable <= threshold_ && !room.wants_slack();
+  if (room.wants_merge(mergeable) && may_fit && !may_wait) return Task::kMergeForRoom;
   return mergeable > threshold_ ? std::optional(Task::kMergeIfItPays) : std::nullopt;
 }
 
@@ -177,7 +178,7 @@ std::optional<double> Merger::progress() const {
 }
 
 Result<> Merger::run(Task task) {
-  lower_priority();
+  give_way_on_wakeups();
   if (task == Task::kOutwaitReaders) {
     catalog_.recall_readers();
     outwait_readers();
@@ -199,6 +200,7 @@ Result<> Merger::run(Task task) {
 
 Result<> Merger::merge_or_put_off(Task task) {
   const Time began = Clock::now();
+  awaits_renewal_ = false;
   const Result<uint64_t> threshold =
       task == Task::kMergeAll ? merge_all() : merge_if_due(task == Task::kMergeForRoom);
   if (!threshold && (!may_pass(threshold.error()) || background_.stopped()))
@@ -233,7 +235,8 @@ Result<uint64_t> Merger::merge_if_due(bool needs_room) {
   CCR_TRY(supply_.keep_spares(waits ? std::max(log_limit_, plan.freed_bytes) : log_limit_));
 
   const Renewed renewed = CCR_TRY(renew_if_cheaper(plan));
-  if (renewed == Renewed::kLater && !needs_room) return mergeable + log_limit_ / 32;
+  awaits_renewal_ = renewed == Renewed::kLater && !folder_.disk->room().wants_slack();
+  if (awaits_renewal_) return mergeable + std::min(log_limit_ / 32, headroom(plan) / 8);
   first_asked_.reset();
   if (renewed == Renewed::kYes) return draw_threshold(log_limit_);
   CCR_TRY(merge(plan));

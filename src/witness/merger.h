@@ -1,5 +1,5 @@
 // Keeps the log within its limit and its disk: it decides when a Merge or a Renewal is due, and how fast that
-// goes. Any thread may call these, and none blocks. The work has threads of its own, at a low priority.
+// goes. Any thread may call these, and none blocks. The work has threads of its own, which give way.
 #pragma once
 
 #include "witness/merge_room.h"
@@ -84,6 +84,7 @@ class Merger {
   // The merge's thread has these.
   std::optional<uint64_t> first_asked_;  // for the renewal that is due, in written bytes
   int merges_before_renewal_ = 0;
+  bool awaits_renewal_ = false;  // the primary was busy. Between merges it is under the mutex.
 
   std::mutex mutex_;
   std::atomic<bool> merging_ = false;

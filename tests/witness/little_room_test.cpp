@@ -1,10 +1,14 @@
 // Witnesses of noise on a small disk, which refuses what does not fit.
+#include <sys/resource.h>
+
 #include <future>
 #include <thread>
 
 #include "codec/compress.h"
 #include "tests/witness/fixture.h"
 #include "tests/witness/simulated_disk.h"
+#include "witness/manifest.h"
+#include "witness/renewal.h"
 #include "witness/scrub.h"
 #include "witness/stopgaps.h"
 #include "witness/stored_files.h"
@@ -118,6 +122,42 @@ TEST_F(LittleRoom, AWitnessRunsWithoutRoomForASecondImage) {
   ASSERT_OK(workload.run(100));
   ASSERT_OK(workload.check());
   EXPECT_EQ(size_.refusals(), 0);
+}
+
+// A merge takes twice the CPU, and the primary is often busy with the other witness's fresh image.
+TEST_F(LittleRoom, ABusyPrimaryIsAskedAgainForAFreshImage) {
+  size_.set(200 * kMiB);
+  Options renewing = options_;
+  renewing.least_log_to_renew = 0;
+  Workload& workload = workloads_.emplace_back(directory_, renewing, 4);
+  ASSERT_OK(workload.fill());
+  int requests = 0;
+  while (Manifest::load({directory_})->log_start.segment == 0) {
+    ASSERT_OK(workload.run(1));
+    ASSERT_TRUE(eventually([&] {
+      if (const std::shared_ptr<Renewal> renewal = workload.store->take_renewal()) {
+        renewal->put_off();
+        ++requests;
+      }
+      return !workload.store->merge_progress();
+    }));
+  }
+  EXPECT_GT(requests, 1);
+  EXPECT_LT(requests, 10);
+  EXPECT_EQ(size_.refusals(), 0);
+}
+
+// Otherwise busy cores starve it, and it then throttles the guest.
+TEST_F(StoreTest, AMergeKeepsItsShareOfTheCores) {
+  store_ = create_filled(directory_, history_, {kTinyLog.log_limit, open_no_writer}).value();
+  std::atomic<int> niceness = INT_MAX;
+  const SimulatedDisk disk(directory_, [&](const SimulatedDisk::Operation& operation) {
+    if (operation.name == "image") niceness = ::getpriority(PRIO_PROCESS, 0);
+    return SimulatedDisk::Verdict{};
+  });
+  while (niceness == INT_MAX) ASSERT_OK(append_epochs(*store_, history_, 1));
+  EXPECT_EQ(niceness, std::max(0, ::getpriority(PRIO_PROCESS, 0)));
+  close();
 }
 
 TEST_F(LittleRoom, AnImageGrowsUntilItNearlyFillsTheDisk) {
