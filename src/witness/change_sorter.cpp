@@ -13,7 +13,7 @@ namespace {
 using codec::Change;
 
 constexpr size_t kArenaSize = 12 * kMiB;
-constexpr size_t kMostBorrowed = 512 * kMiB;
+constexpr size_t kMostBorrowed = kGiB;
 constexpr size_t kMaxPieceSize = 128 * kKiB;
 constexpr size_t kWriteSize = 512 * kKiB;
 constexpr size_t kPrefetchDistance = 16;

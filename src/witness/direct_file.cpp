@@ -51,7 +51,8 @@ Result<DirectFile> DirectFile::open(const Path& path, int flags, Files& files) {
 Result<> DirectFile::read(std::span<uint8_t> to, uint64_t offset, Pace& pace) const {
   for (size_t done = 0, size = 0; done < to.size(); done += size) {
     size = std::min(pace.request_size(), to.size() - done);
-    CCR_TRY(pace.perform(size, [&] { return naming(path_, file_->read(to.subspan(done, size), offset + done)); }));
+    CCR_TRY(pace.perform(size,
+                         [&] { return naming(path_, file_->read(to.subspan(done, size), offset + done)); }));
   }
   return {};
 }
@@ -59,7 +60,8 @@ Result<> DirectFile::read(std::span<uint8_t> to, uint64_t offset, Pace& pace) co
 Result<> DirectFile::write(ByteView bytes, uint64_t offset, Pace& pace) const {
   for (size_t done = 0, size = 0; done < bytes.size(); done += size) {
     size = std::min(pace.request_size(), bytes.size() - done);
-    CCR_TRY(pace.perform(size, [&] { return naming(path_, file_->write(bytes.subspan(done, size), offset + done)); }));
+    CCR_TRY(pace.perform(
+        size, [&] { return naming(path_, file_->write(bytes.subspan(done, size), offset + done)); }));
   }
   return {};
 }

@@ -73,7 +73,8 @@ class DiskBudget {
     uint64_t bytes_ = 0;
   };
 
-  explicit DiskBudget(Path folder, Files& files = Files::of_kernel()) : folder_(std::move(folder)), files_(files) {}
+  explicit DiskBudget(Path folder, Files& files = Files::of_kernel())
+      : folder_(std::move(folder)), files_(files) {}
 
   Room room() const;
   const Path& folder() const { return folder_; }

@@ -1,7 +1,8 @@
-// Decides when the log is written, and by whom. The event loop queues steps, and all that wait go out as one batch, with one write in
-// flight. The loop starts the usual small batch itself, through an AsyncWriter, or writes it outright if the
-// disk is quick. A thread writes whatever might block or take long, and everything if there is no
-// AsyncWriter. That thread ends when the workload falls idle. All public calls are the event loop's.
+// Decides when the log is written, and by whom. The event loop queues steps, and all that wait go out as one
+// batch, with one write in flight. The loop starts the usual small batch itself, through an AsyncWriter, or
+// writes it outright if the disk is quick. A thread writes whatever might block or take long, and everything
+// if there is no AsyncWriter. That thread ends when the workload falls idle. All public calls are the event
+// loop's.
 #pragma once
 
 #include "witness/log_appender.h"
