@@ -68,6 +68,21 @@ def test_a_full_disk_costs_no_log_and_a_log_may_be_longer_than_the_room(start_cl
     store.count()
 
 
+def test_recoveries_that_meet_take_turns_with_the_log(start_cluster):
+    def write(store):
+        for seed in range(30):
+            assert store.ask(b"SET", b"ballast", random.Random(seed).randbytes(1 << 20)) == "+OK"
+
+    cluster, store = leave_only_a_stopgap_log(start_cluster, write)
+    start(cluster, *cluster.hosts)
+    command = cluster.control.command("recover", "kv")
+    recoveries = [Process(cluster.scope, f"recover{number}", command, cluster.logs) for number in range(3)]
+    for each in recoveries:
+        each.wait(3 * PATIENCE)
+    assert not [each.output() for each in recoveries if "does not fit" in each.output()]
+    store.count()
+
+
 def test_a_log_that_cannot_be_fetched_or_read_stops_both_runs(start_cluster):
     """Bugs 609 and 820."""
     cluster, store = leave_only_a_stopgap_log(start_cluster, Counter.count)
