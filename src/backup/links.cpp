@@ -6,7 +6,8 @@ namespace {
 // A host cannot say why to a reader that takes nothing.
 Error explain_cut(Error error) {
   if (error.code == ECONNRESET)
-    error.message += "; that host has stopped, or its disk had no room to keep the epoch for so slow a reader";
+    error.message +=
+        "; that host has stopped, or its disk had no room to keep the epoch for so slow a reader";
   return error;
 }
 

@@ -271,7 +271,8 @@ Result<Member> Cluster::place(Copy& asker, const HostWish& wish) {
   Member member{new_id(), wish.role, host.machine.name(), {}};
   std::shared_ptr<Disk> disk;
   if (wish.role == Role::kWitness)
-    disk = host.disks.emplace_back(std::make_shared<Disk>(observer.facts(member.id), Random(world.random).one_in(3)));
+    disk = host.disks.emplace_back(
+        std::make_shared<Disk>(observer.facts(member.id), Random(world.random).one_in(3)));
   Copy& copy = add_copy(host, member, disk, std::nullopt);
   copy.handle([&] {
     const Time now = host.machine.clock();

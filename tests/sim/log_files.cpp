@@ -45,8 +45,8 @@ void LogFiles::tear(Steps steps) {
   const witness::Serial serial = next_serial_;
   stored_.files.fail_soon(steps.size() % 2 == 0 ? ENOSPC : EIO);
   const bool was_confirmed = write_batch(steps).has_value();
-  const witness::LogState whole = was_confirmed ? witness::LogState{.next_serial = next_serial_}
-                                                : appender_->in_hand()->batch.state;
+  const witness::LogState whole =
+      was_confirmed ? witness::LogState{.next_serial = next_serial_} : appender_->in_hand()->batch.state;
   appender_.reset();
   stored_.files.lose_power();
   const witness::LogEnd end = recover();

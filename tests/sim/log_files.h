@@ -1,5 +1,5 @@
-// A witness's log as bytes: the shipped writer and reader, on files in memory. A Disk gives it every step, and
-// requires of it after each crash exactly what its own model has.
+// A witness's log as bytes: the shipped writer and reader, on files in memory. A Disk gives it every step,
+// and requires of it after each crash exactly what its own model has.
 #pragma once
 
 #include "tests/sim/memory_files.h"

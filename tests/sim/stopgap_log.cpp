@@ -1,5 +1,7 @@
 #include "tests/sim/stopgap_log.h"
 
+#include <spdlog/spdlog.h>
+
 namespace ccr::sim {
 namespace {
 
@@ -23,6 +25,7 @@ StopgapLog& StopgapLog::operator=(const StopgapLog& other) {
 
 witness::Stopgaps& StopgapLog::opened() {
   if (logs_) return *logs_;
+  spdlog::set_level(spdlog::level::err);  // it warns of each file whose only batch was torn
   files_.lose_power();
   logs_.emplace("data/stopgaps", disk_, [] { return Time(); });
   for (logs_->find_files(); logs_->read_next(Time());) continue;
