@@ -15,6 +15,7 @@
 #include "cli/chooser.h"
 #include "cli/client_checks.h"
 #include "cli/command.h"
+#include "cli/disk_checks.h"
 #include "cli/etcd_checks.h"
 #include "cli/flags.h"
 #include "cli/jobs.h"
@@ -276,6 +277,7 @@ class DoctorCommand : public Command {
       for (const Finding& finding : check_records(*cluster)) show("records", finding);
       show("hosts", check_hosts(*cluster));
       for (const Finding& finding : check_shared_disks(*cluster)) show("disks", finding);
+      for (const Finding& finding : check_disk_sizes(*cluster)) show("disks", finding);
       for (const Finding& finding : check_notaries(*cluster)) show("notaries", finding);
       for (const Finding& finding : check_client_devices(*cluster)) show("addresses", finding);
       show("gateways", check_gateways(*cluster));

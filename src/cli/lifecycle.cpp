@@ -9,6 +9,7 @@
 #include "cli/await.h"
 #include "cli/cases.h"
 #include "cli/cpu_flags.h"
+#include "cli/disk_checks.h"
 #include "cli/fence.h"
 #include "cli/jobs.h"
 #include "cli/lost.h"
@@ -166,6 +167,7 @@ Result<> bring_up(const Cluster& cluster, const Spec& spec, bool is_restored) {
                 status.report.reason.substr(0, status.report.reason.find(';')));
   const bool lacks_disks = protocol::lacks_only_room(status.report.reason);
   if (status.report.ended || lacks_disks) note("warning: " + status.report.reason);
+  warn_of_small_disks(cluster, status.record);
   say("{} is {} on {}: primary {}, standby {}, witness {}", spec.name,
       lacks_disks ? "replicated" : "protected", describe_ports(spec), status.record.primary.host,
       status.report.standby, status.report.witness);

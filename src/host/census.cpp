@@ -12,6 +12,8 @@ using SharedAnswer = std::shared_ptr<const Census::Answer>;
 Census::Answer describe(Copy& copy) {
   Census::Answer answer{.disk_bytes = copy.disk_bytes(), .given = Clock::now(), .rest = copy.rest()};
   if (copy.node() != nullptr) answer.role = copy.node()->self().role;
+  if (copy.node() != nullptr && copy.store() && copy.node()->record().names(copy.node()->self().id))
+    answer.full_load_bytes = copy.store()->full_load_bytes(!copy.node()->record().archives.empty());
   const protocol::Replica* replica = copy.node() != nullptr ? copy.node()->replica() : nullptr;
   answer.filling = replica != nullptr && !replica->is_filled() && !replica->is_broken();
   if (Result<control::CopyReport> report = copy.report()) answer.report = std::move(*report);
@@ -74,6 +76,16 @@ std::vector<Census::Row> Census::take(const Filter& needs_news) {
     }
   }
   return rows;
+}
+
+uint64_t Census::disk_shortfall(const std::vector<Row>& rows, uint64_t free_bytes) {
+  uint64_t wanted = 0;
+  uint64_t reachable = free_bytes;
+  for (const Row& row : rows) {
+    wanted += row.answer->full_load_bytes;
+    reachable += row.answer->disk_bytes;
+  }
+  return wanted - std::min(wanted, reachable);
 }
 
 }  // namespace ccr::host

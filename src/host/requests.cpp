@@ -190,6 +190,7 @@ control::HostReport Requests::gather(std::optional<protocol::WorkloadId> only) {
   control::HostReport report{describe_host(rows)};
   report.can_fence = true;
   report.doubts_restarts = true;
+  report.disk_shortfall = Census::disk_shortfall(rows, services_.disk->free_bytes().value_or(0));
   report.cores = services_.steal.lately();
   report.unusable = unusable();
   std::erase_if(report.unusable, [&](const control::UnusableCopy& copy) {

@@ -391,6 +391,13 @@ uint64_t Store::disk_bytes() const {
   return state_->image->disk_bytes() + state_->catalog.log_bytes() + state_->supply.spare_bytes();
 }
 
+// The rule of docs/sizing.md. journal/disk-budget.md derives it.
+uint64_t Store::full_load_bytes(bool is_archived) const {
+  constexpr uint64_t kImages = 3;
+  constexpr uint64_t kSpareBytes = 512 * kMiB;
+  return kImages * state_->catalog.stored_bytes() + kSpareBytes + (is_archived ? state_->log_limit : 0);
+}
+
 Index Store::exact_from() const {
   const ManifestPtr manifest = state_->catalog.manifest();
   return manifest ? manifest->exact_from : 0;

@@ -109,6 +109,7 @@ class Store final : public image::BlockSink {
 
   uint64_t queued_bytes() const;  // appended and not yet durable
   uint64_t disk_bytes() const;
+  uint64_t full_load_bytes(bool is_archived) const;  // the room in which it never slows its guest
   // Before this entry the image is not of one moment. Only a fill can end before the log has it.
   protocol::Index exact_from() const;
   bool backlogged() const;       // the merge is behind: slow the guest. wake_fd fires when this ends.

@@ -1,10 +1,12 @@
 """Disks with little room: ccr's own files never stop a workload."""
 
 import os
+import re
 import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from fault_run.trial import PRIMARY, STANDBY, WITNESS
 from harness.processes import Process, run
 from harness.scope import wait_for
@@ -35,6 +37,18 @@ def test_a_log_whose_limit_is_beyond_the_disk_does_not_fill_it(start_cluster):
     overwrite(store, 80, keys=8)
     store.count()
     assert_no_write_failed(cluster)
+
+
+@pytest.mark.parametrize("size, is_short", [("400M", True), ("800M", False)])
+def test_create_and_doctor_name_a_disk_below_the_manuals_rule(start_cluster, size, is_short):
+    cluster = start_cluster(hosts=3, disks=True, disk_size=size)
+    guest = cluster.control.program.with_name("ccr-kv")
+    create = "create", "kv", "--memory=64MiB", "--port=9000", "--", guest
+    for words in create, ["doctor"]:
+        command = [str(word) for word in cluster.control.command(*words)]
+        said = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True).stdout
+        assert len(re.findall(r"the disk of host\d lacks 1\d\d\S*MiB", said)) == 2 * is_short, said
+    assert cluster.control.status()["kv"]["state"] == "protected"
 
 
 def test_a_backup_that_stands_still_does_not_fill_the_disk(scope, start_cluster):
