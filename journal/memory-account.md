@@ -10,7 +10,8 @@ Now everything is in `MemoryBudget`, in this order of rank.
 | Any other image | Room if everything fits |
 | A program | Its size, once for each hash, room or not |
 | A child of `fork` | Half of its parent's heap while that is a primary, room or not. The host cannot see when one runs |
-| A restore's buffers | Half of what is left, between 42 and 136 MiB, or a wait for its turn |
+| A restore's buffers | Half of what is left, between 26 and 120 MiB, or a wait for its turn |
+| A witness's reading for a restore | Its size up to 96 MiB, or a wait in a queue of its own |
 | A laggard's entries, and spilled epochs | Together half of what is free, or a refusal |
 
 The first 128 MiB beside the images come on top of `--memory`. Without that, a standby host that is sized for exactly twenty guests would refuse the last one over a program of 3 MB.

@@ -8,6 +8,8 @@
 namespace ccr::copy {
 namespace {
 
+constexpr Duration kForgetShortfallAfter = 1min;  // the workload may have run and shrunk since
+
 uint64_t beyond(uint64_t bytes, uint64_t limit) { return bytes - std::min(bytes, limit); }
 
 // A cgroup's limit covers the host's other buffers too.
@@ -46,7 +48,8 @@ Result<MemoryBudget::ImagePtr> MemoryBudget::share_image(const protocol::Spec& s
 Result<MemoryBudget::ImagePtr> MemoryBudget::add(const protocol::Spec& spec, const ImagePtr& old,
                                                  bool shares_memory) {
   const std::lock_guard lock(mutex_);
-  Claim claim{{}, spec.heap_bytes, old, spec.heap_bytes, shares_memory};
+  Claim claim{
+      {}, spec.heap_bytes, old, spec.heap_bytes, shares_memory, spec.id, old ? 0 : least_bytes_of(spec.id)};
   for (const Claim& other : claims_) {
     if (!old || other.image.lock() != old) continue;
     const uint64_t growth = spec.heap_bytes - std::min(spec.heap_bytes, other.reserved_bytes);
@@ -54,10 +57,13 @@ Result<MemoryBudget::ImagePtr> MemoryBudget::add(const protocol::Spec& spec, con
     claim.bytes_beside_old = std::max(growth, copied);
   }
   const uint64_t in_use = used_locked();
-  const uint64_t needed = !overcommit_ ? claim.bytes_beside_old : shares_memory ? 0 : kBlockSize;
+  const uint64_t needed = !overcommit_    ? claim.bytes_beside_old
+                          : shares_memory ? 0
+                                          : claim.least_bytes + kBlockSize;
   if (needed > 0 && in_use + needed > capacity_) {
-    return fail("too little memory: it needs {}, and {} of {} are taken", format_size(claim.bytes_beside_old),
-                format_size(in_use), format_size(capacity_));
+    return fail("too little memory: it needs {}, and {} of {} are taken",
+                format_size(overcommit_ ? needed : claim.bytes_beside_old), format_size(in_use),
+                format_size(capacity_));
   }
   ImagePtr image =
       CCR_TRY(shares_memory ? old->share(spec.image_bytes) : image::Image::create(spec.image_bytes));
@@ -76,8 +82,19 @@ Result<MemoryBudget::ImagePtr> MemoryBudget::adopt_image(Fd memory, const protoc
 Result<MemoryBudget::ImagePtr> MemoryBudget::overdraw_image(const protocol::Spec& spec) {
   ImagePtr image = CCR_TRY(image::Image::create(spec.image_bytes));
   const std::lock_guard lock(mutex_);
-  claims_.push_back({image, spec.heap_bytes});
+  claims_.push_back({.image = image,
+                     .reserved_bytes = spec.heap_bytes,
+                     .workload = spec.id,
+                     .least_bytes = least_bytes_of(spec.id)});
   return image;
+}
+
+uint64_t MemoryBudget::least_bytes_of(protocol::WorkloadId workload) {
+  std::erase_if(shortfalls_, [now = Clock::now()](const auto& one) {
+    return now - one.second.noted > kForgetShortfallAfter;
+  });
+  const auto found = shortfalls_.find(workload);
+  return found == shortfalls_.end() ? 0 : found->second.bytes;
 }
 
 // Each takes half of what is left.
@@ -125,6 +142,18 @@ bool MemoryBudget::has_room(uint64_t bytes) {
   return images_locked() + bytes <= capacity_;
 }
 
+bool MemoryBudget::has_room_to_restore(const image::Image& image, uint64_t bytes) {
+  if (has_room(bytes)) return true;
+  const uint64_t wanted = image.resident_bytes() + bytes;
+  const std::lock_guard lock(mutex_);
+  const auto claim =
+      std::ranges::find(claims_, &image, [](const Claim& one) { return one.image.lock().get(); });
+  if (claim == claims_.end()) return false;
+  if (wanted <= claim->least_bytes) return true;
+  shortfalls_[claim->workload] = {wanted, Clock::now()};
+  return false;
+}
+
 uint64_t MemoryBudget::used() {
   const std::lock_guard lock(mutex_);
   return used_locked();
@@ -142,7 +171,8 @@ uint64_t MemoryBudget::images_locked() {
 uint64_t MemoryBudget::bytes_of(const Claim& claim) const {
   const ImagePtr image = claim.image.lock();
   if (!image) return 0;
-  if (claim.old.expired()) return overcommit_ ? image->resident_bytes() : claim.reserved_bytes;
+  if (claim.old.expired())
+    return overcommit_ ? std::max(image->resident_bytes(), claim.least_bytes) : claim.reserved_bytes;
   const uint64_t own = claim.shares_memory ? 0 : std::min(image->resident_bytes(), claim.reserved_bytes);
   return overcommit_ ? own : std::max(own, claim.bytes_beside_old);
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <mutex>
 #include <vector>
 
@@ -46,6 +47,9 @@ class MemoryBudget {
   Result<ImagePtr> adopt_image(Fd memory, const protocol::Spec& spec);  // it is here already, room or not
   Result<ImagePtr> overdraw_image(const protocol::Spec& spec);  // it must stay empty until overdraft() is 0
   bool has_room(uint64_t bytes);                                // for an image to grow
+  // The same for a restore's. If that runs out, the workload's next images here reserve what it had reached,
+  // though the host overcommits. So they go elsewhere, or evict for it.
+  bool has_room_to_restore(const image::Image& image, uint64_t bytes);
 
   Booking book(uint64_t bytes) { return {booked_, bytes}; }  // what the host cannot do without, room or not
   Booking book_buffers(uint64_t least, uint64_t most);       // for work that is only slower with less
@@ -67,9 +71,16 @@ class MemoryBudget {
     std::weak_ptr<image::Image> old{};
     uint64_t bytes_beside_old = 0;  // at least, while that lives
     bool shares_memory = false;
+    protocol::WorkloadId workload = 0;
+    uint64_t least_bytes = 0;  // if the host overcommits
+  };
+  struct Shortfall {
+    uint64_t bytes = 0;
+    Time noted{};
   };
 
   Result<ImagePtr> add(const protocol::Spec& spec, const ImagePtr& old, bool shares_memory);
+  uint64_t least_bytes_of(protocol::WorkloadId workload);
   uint64_t used_locked();
   uint64_t images_locked();
   uint64_t bytes_of(const Claim& claim) const;
@@ -78,6 +89,7 @@ class MemoryBudget {
   bool overcommit_;
   std::mutex mutex_;
   std::vector<Claim> claims_;
+  std::map<protocol::WorkloadId, Shortfall> shortfalls_;
   const std::shared_ptr<std::atomic<uint64_t>> booked_ = std::make_shared<std::atomic<uint64_t>>();
   const std::shared_ptr<std::atomic<uint64_t>> lent_ = std::make_shared<std::atomic<uint64_t>>();
 };

@@ -144,7 +144,9 @@ Result<std::shared_ptr<resync::Rebuild>> rebuild_into(const std::shared_ptr<imag
                                          Rebuild::kMostBufferBytes);
   const auto turn = std::make_shared<Turn>(rebuilds(), memory, Rebuild::kLeastBufferBytes + kDecodingBytes,
                                            most + kDecodingBytes);
-  const auto has_room = [&memory, turn](uint64_t bytes) { return memory.has_room(bytes); };
+  const auto has_room = [&memory, turn, image](uint64_t bytes) {
+    return memory.has_room_to_restore(*image, bytes);
+  };
   return Rebuild::into(image, has_room, if_different, turn->bytes() - kDecodingBytes);
 }
 

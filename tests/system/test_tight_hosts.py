@@ -116,6 +116,23 @@ def test_a_deposed_copy_makes_no_room_for_damaged_witnesses(start_cluster):
     assert int(store.ask(b"INCR", b"n")[1:]) > sound  # it may have run a request that waited for it
 
 
+def test_a_restore_that_has_run_out_of_memory_evicts_though_hosts_overcommit(start_cluster):
+    flags = {WITNESS: ["--roles=witness"], "host3": ["--memory=140MiB"], "host4": ["--memory=100MiB"]}
+    cluster = start_cluster(hosts=5, notaries=7, flags=flags)
+    program_and_size = "128MiB", [program(cluster.binaries, "ccr-kv")]
+    cluster.control.create(Workload("big", 9001, *program_and_size), dict(zip(ROLES, cluster.hosts)))
+    neighbours = "host4", "host3", WITNESS
+    cluster.control.create(Workload("other", 9002, *program_and_size), dict(zip(ROLES, neighbours)))
+    store = Counter(cluster)
+    for store.port in 9002, 9001:
+        for key in range(70):
+            assert store.ask(b"SET", b"%d" % key, b"x" * (1 << 20)) == "+OK"
+    run(cluster.control.command("delete", "kv", "--yes"))
+    cluster.kill(PRIMARY, STANDBY)
+    assert store.ask(b"EXISTS", b"69") == ":1"
+    assert "it was evicted" in cluster.processes["host3"].output()
+
+
 def test_a_restore_evicts_the_standby_that_took_the_spare_host(start_cluster):
     one_guest = ["--roles=primary,witness", *ONE_COPY]
     flags = {"host0": one_guest, "host1": ["--roles=standby"], "host3": one_guest, "host4": one_guest}
