@@ -72,7 +72,7 @@ void plan_change(const protocol::Spec& running, const std::string& files_hash, c
   if ((wanted.waived_features & (is_upgraded ? UINT64_MAX : running.cpu_features)) != 0)
     changed.emplace("without-cpu");
   if (changed.empty()) ++plan.unchanged;
-  if ((changed.contains("port") && running.has_address()) || (is_outdated && upgrades == Upgrades::kNone)) {
+  if (is_outdated && upgrades == Upgrades::kNone) {
     return plan.conflicts.push_back(
         fmt::format("{} differs from the file in: {}", running.name, fmt::join(changed, ", ")));
   }

@@ -40,7 +40,13 @@ Result<> await_gateways(const Cluster& cluster, const Spec& before, const Spec& 
 }  // namespace
 
 Result<> check_port_change(const Cluster& cluster, const protocol::Record& record, Spec after) {
-  if (after.has_address()) return fail("a workload with an address keeps its ports");
+  for (const directory::HostInfo& host : CCR_TRY(cluster.directory->hosts())) {
+    const protocol::Member* standby = record.replica(protocol::Role::kStandby);
+    const bool may_serve =
+        host.name == record.primary.host || (standby != nullptr && host.name == standby->host);
+    if (const std::string why = host.why_not_serve(after); may_serve && !why.empty())
+      return fail("it has a copy on {}, and {}", host.name, why);
+  }
   for (const GatewayInfo& gateway : CCR_TRY(cluster.directory->gateways())) {
     if (gateway.is_meant_for(after) && gateway.record_format < directory::kAddressFormat)
       return fail("gateway {} runs ccr 0.5, and would keep the old ports", gateway.name);
@@ -55,6 +61,7 @@ Result<> check_port_change(const Cluster& cluster, const protocol::Record& recor
 // has it, since a swap that failed may have been made.
 Result<> change_ports(const Cluster& cluster, const Spec& before, const Spec& after,
                       const std::function<Result<>(const Spec&)>& record) {
+  if (after.has_address()) return record(after);  // its ports are its own, and its primary opens them
   const Cluster steady = cluster.uninterruptible();
   Result<> outcome = cluster.directory->claim_ports(after);
   if (outcome) {

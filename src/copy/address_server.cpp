@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
+#include "base/surge.h"
 #include "net/destinations.h"
 #include "net/socket.h"
 
@@ -14,6 +15,7 @@ using protocol::AddressStream;
 constexpr Duration kGiveWayAfter = 300ms;  // a link may drop for a moment
 constexpr Duration kSilenceLimit = 60s;    // of a client's machine
 constexpr Duration kRetryInterval = 2ms;
+constexpr Duration kBacklogLasts = 100ms;  // after a takeover. It is served with a surge's priority
 constexpr size_t kShareOfDescriptors = 4;
 
 // The host's links and files, and its other workloads, need descriptors too.
@@ -39,7 +41,8 @@ AddressServer::AddressServer(Services& services, net::Loop& loop, const protocol
       note_(std::move(note)),
       name_(spec.name),
       address_id_(spec.address_id),
-      address_(protocol::tcp::Subnet::parse(spec.address)) {}
+      address_(protocol::tcp::Subnet::parse(spec.address)),
+      recall_key_{{spec.id, spec.address_id}} {}
 
 void AddressServer::look(Time now) {
   next_look_ = now + ClientDevice::kLookInterval;
@@ -69,15 +72,17 @@ void AddressServer::reserve(const edge::Device& device) {
     intake_.emplace(loop_, std::move(*sockets));
   }
   is_reserving_ = true;
-  services_.workers.start([this, mailbox = loop_.mailbox(), device, address = *address_] {
-    mailbox.post([this, index = device.index, made = edge::Reservation::make(device, address)]() mutable {
-      is_reserving_ = false;
-      problem_ = failure_ = made ? "" : made.error().message;
-      reservation_.reset();
-      if (!made) return;
-      reservation_.emplace(std::move(*made));
-      reserved_on_ = index;
-    });
+  services_.workers.start([this, mailbox = loop_.mailbox(), device, address = *address_,
+                           frames = services_.client_device.frames(), key = recall_key_] {
+    mailbox.post(
+        [this, index = device.index, made = edge::Reservation::make(device, address, frames, key)]() mutable {
+          is_reserving_ = false;
+          problem_ = failure_ = made ? "" : made.error().message;
+          reservation_.reset();
+          if (!made) return;
+          reservation_.emplace(std::move(*made));
+          reserved_on_ = index;
+        });
   });
 }
 
@@ -89,6 +94,7 @@ size_t AddressServer::read(protocol::Node& node, Time now) {
   if (problem_.empty()) sound_at_ = now;
   protocol::Primary* primary = node.primary();
   if (primary == nullptr && edge_ && !awaits_restart(node)) stop();
+  if (primary == nullptr && reservation_) catch_.follow(*reservation_, node, now);
   if (primary != nullptr && !primary->stopping()) {
     if (!is_attached_) lead(node, *primary);
     if (now - sound_at_ >= kGiveWayAfter && primary->switch_over(now)) {
@@ -122,6 +128,8 @@ void AddressServer::lead(protocol::Node& node, protocol::Primary& primary) {
     record_ = &node.record();
     stream_ = std::make_shared<AddressStream>(static_cast<AddressEnvironment&>(*this), *record_, inherited);
     stream_id_ = id;
+    catch_ = {};
+    if (!inherited.connections.records().empty()) note_surge_until(Clock::now() + kBacklogLasts);
     edge_.emplace(loop_, *std::exchange(reservation_, std::nullopt), inherited.connections, *stream_,
                   std::bind_front(&net::SocketSet::watch, &intake_->sockets()));
     edge_->service().set_most_connections(most_connections());
@@ -136,9 +144,13 @@ Time AddressServer::write(protocol::Node& node, Time now) {
   const protocol::Primary* primary = node.primary();
   if (primary != nullptr && !primary->stopping() && !is_attached_ && reservation_ && !is_reserving_)
     return now;
-  if (!edge_) return problem_.empty() ? Time::max() : next_look_;
+  if (!edge_) return std::min(problem_.empty() ? Time::max() : next_look_, catch_.due(now));
   if (primary != nullptr) edge_->set_lease(primary->lease_end());
-  if (!is_started_ && stream_->may_start()) start(now);
+  if (!is_started_ &&
+      (stream_->may_start() || (primary != nullptr && !is_listening_ && stream_->may_listen())))
+    start(now);
+  if (primary != nullptr && is_started_ && catch_.may_have_missed(primary->lease_end(), node.rests(), now))
+    edge_->service().reclaim();
   Time due = edge_->tick(now);
   due = std::min(due, intake_->settle(gap(), now));
   for (const protocol::tcp::Tuple& peer : edge_->service().take_rollbacks())
@@ -151,8 +163,9 @@ Time AddressServer::write(protocol::Node& node, Time now) {
 
 // Its predecessor may be another thread of this machine, which has yet to stop.
 void AddressServer::start(Time now) {
-  const Result<> started = edge_->start(now);
-  is_started_ = started.has_value();
+  const Result<> started = stream_->may_start() ? edge_->start(now) : edge_->listen(now);
+  is_listening_ = started.has_value();
+  is_started_ = is_listening_ && stream_->may_start();
   failure_ = started ? "" : started.error().message;
   if (started) next_look_ = now;
 }
@@ -166,6 +179,10 @@ void AddressServer::reset_clients(Time now) {
   if (!is_started_) return;
   stream_->reset_all();
   edge_->tick(now);
+}
+
+std::optional<std::string> AddressServer::why_waiting() {
+  return is_attached_ ? stream_->why_waiting() : std::nullopt;
 }
 
 control::ClientsReport AddressServer::report() {
@@ -187,7 +204,7 @@ void AddressServer::stop() {
   reservation_.emplace(std::move(*edge_).stop());
   edge_.reset();
   stream_.reset();
-  is_started_ = false;
+  is_listening_ = is_started_ = false;
   failure_.clear();
 }
 

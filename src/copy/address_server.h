@@ -5,6 +5,7 @@
 
 #include "control/messages.h"
 #include "copy/address_intake.h"
+#include "copy/packet_catch.h"
 #include "copy/services.h"
 #include "edge/edge.h"
 #include "protocol/node.h"
@@ -25,6 +26,7 @@ class AddressServer final : private protocol::AddressEnvironment {
   void reset_clients(Time now);  // the workload is deleted, or has left this address
 
   control::ClientsReport report();
+  std::optional<std::string> why_waiting();
   const std::string& problem() const { return problem_; }  // if not empty, why it cannot serve, or could not
   const protocol::AddressStream* stream() const { return is_attached_ ? stream_.get() : nullptr; }
   protocol::GatewayId stream_id() const { return stream_id_; }
@@ -49,6 +51,8 @@ class AddressServer final : private protocol::AddressEnvironment {
   const std::string name_;
   const uint64_t address_id_;
   const Result<protocol::tcp::Subnet> address_;
+  const protocol::tcp::CookieKey recall_key_;
+  PacketCatch catch_;
   std::optional<edge::Reservation> reservation_;  // while there is no edge
   int reserved_on_ = 0;                           // that device's index
   bool is_reserving_ = false;
@@ -66,6 +70,7 @@ class AddressServer final : private protocol::AddressEnvironment {
   protocol::GatewayId stream_id_ = 0;
   const protocol::Record* record_ = nullptr;  // the node's
   bool is_attached_ = false;
+  bool is_listening_ = false;
   bool is_started_ = false;
   Time stream_due_ = Time::max();
 };

@@ -16,7 +16,10 @@ ClientDevice::~ClientDevice() {
 Result<> ClientDevice::open(const std::string& name) {
   const edge::Device device = CCR_TRY(edge::Device::find(name));
   name_ = name;
-  support_ = edge::check_support();
+  support_ = edge::check_support().and_then(edge::FrameSockets::open).map([this](auto opened) {
+    frames_ = std::move(opened);
+  });
+  for (lowest_port_ = 1; !edge::check_ports({lowest_port_});) ++lowest_port_;
   look(Clock::now());
   if (seen()) CCR_TRY(edge::remove_leftovers(device));
   if (!problem().empty()) spdlog::error("it can serve no address: {}", problem());

@@ -4,7 +4,7 @@
 
 #include <mutex>
 
-#include "edge/device.h"
+#include "edge/raw_sockets.h"
 
 namespace ccr::copy {
 
@@ -21,6 +21,8 @@ class ClientDevice {
 
   std::string problem() const;               // why it can serve no address at all, if it was asked to
   std::vector<std::string> subnets() const;  // the host's own addresses there
+  const std::shared_ptr<const edge::FrameSockets>& frames() const { return frames_; }  // if find_for succeeds
+  uint16_t lowest_port() const { return lowest_port_; }
   Result<edge::Device> find_for(const protocol::tcp::Subnet& address) const;  // or why it cannot serve that
   Result<> check_unused(const protocol::tcp::Subnet& address) const;          // asks the subnet, and blocks
 
@@ -29,6 +31,8 @@ class ClientDevice {
 
   std::string name_;
   Result<> support_;
+  uint16_t lowest_port_ = 0;
+  std::shared_ptr<const edge::FrameSockets> frames_;
   Time next_set_up_{};
   edge::Leftovers leftovers_;
   mutable std::mutex mutex_;

@@ -59,6 +59,11 @@ control::PrimaryReport PrimaryDriver::report(protocol::Primary& primary, Time no
     report.state = control::State::kHolding;
     report.reason = "its primary cannot serve its address: " + address_->problem();
   }
+  if (const auto reason =
+          address_ && report.state > control::State::kHolding ? address_->why_waiting() : std::nullopt) {
+    report.state = control::State::kHolding;
+    report.reason = *reason;
+  }
   if (node_->record().is_suspended()) {
     report.ended = !node_->record().handed_over.empty();
     report.state = control::State::kDown;

@@ -15,6 +15,8 @@ bool HostInfo::has_role(Role role) const { return std::ranges::find(roles, role)
 std::string HostInfo::why_not_serve(const protocol::Spec& spec) const {
   if (!spec.has_address()) return "";
   if (!client_problem.empty()) return client_problem;
+  if (const uint16_t port = std::ranges::min(spec.ports()); port < lowest_port)
+    return fmt::format("serving port {} needs CAP_NET_BIND_SERVICE", port);
   const Result<protocol::tcp::Subnet> wanted = protocol::tcp::Subnet::parse(spec.address);
   const auto is_on_subnet = [&](std::string_view own) {
     const Result<protocol::tcp::Ip> ip = protocol::tcp::Ip::parse(own.substr(0, own.find('/')));
@@ -66,7 +68,7 @@ CCR_JSON_FIELDS(HostInfo, name, address, roles, rack, overcommit, cpu_features, 
                 disk_capacity, disk_used, uplink_capacity, uplink_used, primaries, standbys, witnesses,
                 resyncs, unusable, draining, spares, disk, boot, record_format, notary_problem, version,
                 short_of_cpu, device, lower_devices, behind_loops, known_variety, client_subnets, memory_lent,
-                cannot_log, client_problem)
+                cannot_log, client_problem, lowest_port)
 CCR_JSON_FIELDS(GatewayInfo, name, address, rack, id, serving, failures, draining, left, machine,
                 record_format, ports, version)
 CCR_JSON_FIELDS(LoggedEvent, workload, host, text, unix_ms, by)
@@ -89,6 +91,7 @@ void to_json(Json& json, const HostInfo& host) {
   if (host.device.empty()) json.erase("device");
   if (host.client_subnets.empty()) json.erase("client_subnets");
   if (host.client_problem.empty()) json.erase("client_problem");
+  if (host.lowest_port == 0) json.erase("lowest_port");
   if (host.lower_devices.empty()) json.erase("lower_devices");
   if (host.behind_loops.empty()) json.erase("behind_loops");
   if (host.known_variety == DiskVariety::kOne) json.erase("known_variety");

@@ -66,6 +66,7 @@ struct HostInfo {
   DiskVariety known_variety = DiskVariety::kOne;  // what it has learnt, for hosts that were not there
   std::vector<std::string> client_subnets{};      // its own addresses on its --client-device
   std::string client_problem{};                   // why it can serve no address there
+  uint16_t lowest_port = 0;                       // that it may serve at an address
 
   std::set<std::string> devices(DiskVariety variety) const;  // those that count in such a cluster
   bool shares_disk_with(const HostInfo& other) const;

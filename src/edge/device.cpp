@@ -140,7 +140,7 @@ Result<> check_support() {
   if (!missing.empty())
     return tl::unexpected(
         Error{fmt::format("serving an address needs {}", fmt::join(missing, " and ")), EPERM});
-  CCR_TRY(Filter::load({}));
+  CCR_TRY(Filter::load({}, {}));
   return {};
 }
 

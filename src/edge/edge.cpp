@@ -16,7 +16,6 @@ namespace ccr::edge {
 namespace {
 
 constexpr size_t kCapturesPerTurn = 256;  // so that a flood leaves the loop time for its clients
-constexpr size_t kMostKeepers = 4;
 constexpr int kDescriptorsAhead = 16000;
 constexpr uint32_t kLargestMss = 32767;  // that TCP_MAXSEG takes
 
@@ -38,26 +37,44 @@ struct Wire {
   tcp::Neighbour own() const { return {device.mac, ip}; }
   uint16_t mss() const { return std::min(device.mtu - (ip.is_v4() ? 40 : 60), kLargestMss); }
 
+  Result<> attach() {
+    if (filter->is_attached()) return {};
+    device = CCR_TRY(Device::find(device.name));  // a reservation may be months old
+    CCR_TRY(set_up(device));
+    filter->keep_strays(true);
+    return filter->attach(device);
+  }
+
+  void announce(const Fd& socket) const {
+    Bytes frame = announcement_frame(own());
+    send_frame(socket, device, frame);
+    std::ranges::copy(device.mac, frame.begin());  // for this machine itself
+    send_frame(socket, device, frame);
+  }
+
   Device device;
   tcp::Ip ip;
+  tcp::CookieKey recall_key;
   std::unique_ptr<Filter> filter;
   PacketQueue to_peers;
   PacketQueue to_strangers;
-  Fd claims;
+  std::shared_ptr<const FrameSockets> frames;
   Fd group;
 };
 
-Result<Reservation> Reservation::make(const Device& device, const tcp::Subnet& address) {
+Result<Reservation> Reservation::make(const Device& device, const tcp::Subnet& address,
+                                      std::shared_ptr<const FrameSockets> frames,
+                                      const tcp::CookieKey& recall_key) {
   CCR_TRY(device.can_serve(address));
-  auto wire = std::make_unique<Wire>(Wire{.device = device, .ip = address.ip});
-  wire->filter = CCR_TRY(Filter::load(address.ip));
+  auto wire = std::make_unique<Wire>(Wire{.device = device, .ip = address.ip, .recall_key = recall_key});
+  wire->filter = CCR_TRY(Filter::load(address.ip, recall_key));
   wire->to_peers = CCR_TRY(PacketQueue::open(device, address.ip));
   wire->to_strangers = CCR_TRY(PacketQueue::open(device, address.ip));
-  wire->claims = CCR_TRY(open_frame_socket(device, 0, kClaimMark));
+  wire->frames = std::move(frames);
   if (!address.ip.is_v4()) wire->group = CCR_TRY(join_solicited_group(device, address.ip));
   CCR_TRY(set_up(device));
   // Each doubling of a process's table of descriptors takes milliseconds, which a takeover cannot spare.
-  const Fd high(::fcntl(wire->claims.get(), F_DUPFD_CLOEXEC, kDescriptorsAhead));
+  const Fd high(::fcntl(wire->frames->claims.get(), F_DUPFD_CLOEXEC, kDescriptorsAhead));
   return Reservation(std::move(wire));
 }
 
@@ -66,9 +83,22 @@ Reservation::Reservation(Reservation&&) noexcept = default;
 Reservation& Reservation::operator=(Reservation&&) noexcept = default;
 Reservation::~Reservation() = default;
 
+Result<> Reservation::catch_packets() {
+  CCR_TRY(wire_->attach());
+  wire_->announce(wire_->frames->unleased);
+  return {};
+}
+
+void Reservation::stop_catching() {
+  if (wire_->filter->is_attached()) wire_->filter->retire([] {});
+}
+
 Edge::Edge(net::Loop& loop, Reservation reservation, const tcp::Table& table, tcp::Listener& listener,
            WatchSocket watch_socket)
-    : loop_(loop), wire_(std::move(reservation.wire_)), watch_socket_(std::move(watch_socket)) {
+    : loop_(loop),
+      wire_(std::move(reservation.wire_)),
+      watch_socket_(std::move(watch_socket)),
+      asker_(random_id()) {
   if (!watch_socket_) watch_socket_ = std::bind_front(&net::Loop::watch, &loop);
   service_.emplace(static_cast<tcp::Kernel&>(*this), listener, table, wire_->mss(), Clock::now());
   wire_->filter->set_cookie_key(service_->cookie_key());
@@ -89,12 +119,25 @@ Reservation Edge::stop() && {
   return Reservation(std::move(wire_));
 }
 
-Result<> Edge::start(Time now) {
-  wire_->device = CCR_TRY(Device::find(wire_->device.name));  // a reservation may be months old
-  CCR_TRY(set_up(wire_->device));
-  CCR_TRY(wire_->filter->attach(wire_->device));
+Result<> Edge::attach() {
+  if (packets_) return {};
+  CCR_TRY(wire_->attach());
   packets_ = loop_.watch(wire_->filter->captures_fd(), EPOLLIN, [this](uint32_t) { take_packets(); });
+  return {};
+}
+
+Result<> Edge::listen(Time now) {
+  CCR_TRY(attach());
+  wire_->announce(wire_->frames->unleased);
+  service_->listen(now);
+  return {};
+}
+
+Result<> Edge::start(Time now) {
+  CCR_TRY(attach());
   service_->start(now);
+  wire_->filter->keep_strays(false);
+  is_started_ = true;
   return {};
 }
 
@@ -129,7 +172,7 @@ void Edge::take_packets() {
     } else if (const auto* claim = std::get_if<Claim>(&packet)) {
       on_claim(claim->holder);
     } else if (const auto* keeper = std::get_if<Keeper>(&packet)) {
-      if (keepers_.size() < kMostKeepers) keepers_.insert(keeper->mac);
+      ask(keeper->mac);
     } else if (const auto* ping = std::get_if<Ping>(&packet)) {
       write_pong(wire_->to_strangers.add(ping->from), wire_->ip, *ping);
     }
@@ -161,21 +204,25 @@ void Edge::send(const tcp::Segment& segment, Recipient recipient) {
 
 bool Edge::can_reach(const tcp::Ip& ip) { return ip.is_v4() == wire_->ip.is_v4() && ip.is_unicast(); }
 
-void Edge::announce() {
-  if (keepers_.empty()) send_frame(wire_->claims, wire_->device, who_keeps_frame(wire_->own()));
-  Bytes frame = announcement_frame(wire_->own());
-  send_frame(wire_->claims, wire_->device, frame);
-  std::ranges::copy(wire_->device.mac, frame.begin());  // for this machine itself
-  send_frame(wire_->claims, wire_->device, frame);
-}
+void Edge::announce() { wire_->announce(wire_->frames->claims); }
 
 void Edge::answer(const tcp::Neighbour& neighbour) {
-  send_frame(wire_->claims, wire_->device, answer_frame(wire_->own(), neighbour));
+  send_frame(wire_->frames->claims, wire_->device, answer_frame(wire_->own(), neighbour));
 }
 
-void Edge::recall(const tcp::Tuple& tuple, uint32_t expected) {
-  for (const Mac& keeper : keepers_)
-    send_frame(wire_->claims, wire_->device, recall_frame(wire_->own(), keeper, tuple, expected));
+void Edge::recall() {
+  if (!is_started_) wire_->announce(wire_->frames->unleased);  // the first may have been lost
+  ask(kBroadcast);
+  ask(wire_->device.mac);
+}
+
+void Edge::ask(const Mac& keeper) {
+  send_frame(wire_->frames->unleased, wire_->device,
+             recall_frame(wire_->own(), keeper, wire_->recall_key, asker_));
+}
+
+void Edge::send_unreachable(const tcp::Tuple& tuple, uint32_t seq) {
+  write_unreachable(wire_->to_peers.add(tuple.peer), wire_->ip, tuple, seq);
 }
 
 uint64_t Edge::random() { return random_id(); }

@@ -10,16 +10,26 @@
 
 namespace ccr::edge {
 
+struct FrameSockets;
 struct Wire;
 
-// What takes long to get: the loaded filter and the raw sockets. It touches no packet, so a standby keeps one
-// ready. Any thread may make it, and should, since making and dropping one block for tens of milliseconds.
+// What takes long to get: the loaded filter and the raw sockets. It touches no packet unasked, so a standby
+// keeps one ready. Any thread may make it, and should, since that blocks for tens of
+// milliseconds.
 class Reservation {
  public:
-  static Result<Reservation> make(const Device& device, const tcp::Subnet& address);
+  // All copies of a workload have the same key, which its clients must not know.
+  static Result<Reservation> make(const Device& device, const tcp::Subnet& address,
+                                  std::shared_ptr<const FrameSockets> frames,
+                                  const tcp::CookieKey& recall_key);
   Reservation(Reservation&&) noexcept;
   Reservation& operator=(Reservation&&) noexcept;
   ~Reservation();
+
+  // T8. Announces the address, and keeps what then arrives for whichever owner recalls it. Call it
+  // repeatedly.
+  Result<> catch_packets();
+  void stop_catching();
 
  private:
   friend class Edge;
@@ -37,9 +47,10 @@ class Edge final : tcp::Kernel {
        WatchSocket watch_socket = {});
   ~Edge() override;  // no peer hears of it
 
-  // Use this one's start, counters, set_lease and tick in place of the Service's.
+  // Use this one's listen, start, counters, set_lease and tick in place of the Service's.
   tcp::Service& service() { return *service_; }
-  // Fails with EADDRINUSE while another Edge on this machine serves the address, and may be tried again.
+  // These fail with EADDRINUSE while another Edge on this machine serves the address, and may be tried again.
+  Result<> listen(Time now);  // it announces the address with no lease
   Result<> start(Time now);
   tcp::Counters counters() const;
   void set_lease(Time until);
@@ -55,9 +66,11 @@ class Edge final : tcp::Kernel {
   bool can_reach(const tcp::Ip& ip) override;
   void announce() override;
   void answer(const tcp::Neighbour& neighbour) override;
-  bool can_recall() override { return !keepers_.empty(); }
-  void recall(const tcp::Tuple& tuple, uint32_t expected) override;
+  void recall() override;
+  void send_unreachable(const tcp::Tuple& tuple, uint32_t seq) override;
   uint64_t random() override;
+  Result<> attach();
+  void ask(const std::array<uint8_t, 6>& keeper);
   void take_packets();
 
   void end();
@@ -68,7 +81,8 @@ class Edge final : tcp::Kernel {
   std::optional<tcp::Service> service_;
   net::Watch packets_;
   std::set<int> warned_;
-  std::set<std::array<uint8_t, 6>> keepers_;  // their MACs
+  const uint32_t asker_;  // as in a Recall
+  bool is_started_ = false;
 };
 
 }  // namespace ccr::edge

@@ -1,7 +1,7 @@
 // The tc programs of one address. They find a packet's gate, and apply what protocol/tcp/gate.h decides.
 #include "edge/filter_layout.h"
 #include "edge/headers.bpf.h"
-#include "edge/last_segment.bpf.h"
+#include "edge/kept_segments.bpf.h"
 #include "protocol/tcp/cookie.h"
 #include "protocol/tcp/gate.h"
 
@@ -53,14 +53,13 @@ static __always_inline int capture_stranger(struct __sk_buff* skb, int is_prefer
   return SWALLOW;
 }
 
-static __always_inline int send_back(struct __sk_buff* skb, const struct Settings* own) {
+// Returns whether it failed.
+static __always_inline int address_to_sender(struct __sk_buff* skb, const struct Settings* own) {
   __u8 sender[ETH_ALEN] = {};
-  if (bpf_skb_load_bytes(skb, ETH_ALEN, sender, ETH_ALEN) != 0 || (sender[0] & kGroupBit) != 0 ||
-      bpf_skb_store_bytes(skb, 0, sender, ETH_ALEN, 0) != 0 ||
-      bpf_skb_store_bytes(skb, ETH_ALEN, own->mac, ETH_ALEN, 0) != 0)
-    return SWALLOW;
   skb->mark = kOwnMark;
-  return bpf_redirect(skb->ifindex, 0);
+  return bpf_skb_load_bytes(skb, ETH_ALEN, sender, ETH_ALEN) != 0 || (sender[0] & kGroupBit) != 0 ||
+         bpf_skb_store_bytes(skb, 0, sender, ETH_ALEN, 0) != 0 ||
+         bpf_skb_store_bytes(skb, ETH_ALEN, own->mac, ETH_ALEN, 0) != 0;
 }
 
 static __always_inline int is_arp_about(struct __sk_buff* skb, const __u32* address) {
@@ -81,8 +80,13 @@ static __always_inline int is_discovery_about(struct __sk_buff* skb, const struc
 }
 
 static __always_inline struct GateEntry* find_entry(const __u32* peer, __u16 peer_port, __u16 own_port) {
-  const struct GateKey key = {{peer[0], peer[1], peer[2], peer[3]}, peer_port, own_port};
+  const struct GateKey key = key_of(peer, peer_port, own_port);
   return bpf_map_lookup_elem(&gate_entries, &key);
+}
+
+static __always_inline struct Gate* find_gate(const struct GateKey* connection) {
+  const struct GateEntry* entry = bpf_map_lookup_elem(&gate_entries, connection);
+  return entry ? bpf_map_lookup_elem(&gates, &entry->number) : 0;
 }
 
 // Timestamps are declined, so SACK blocks are the only options.
@@ -116,7 +120,7 @@ static __always_inline int challenge(struct __sk_buff* skb, const struct Packet*
     failed =
         bpf_skb_load_bytes(skb, at + offset, &word, 4) != 0 || replace(skb, at, offset, word, kNoOperations);
   }
-  return failed ? SWALLOW : send_back(skb, own);
+  return failed || address_to_sender(skb, own) ? SWALLOW : bpf_redirect(skb->ifindex, 0);
 }
 
 // The owner decides on each stranger. But a SYN for which the ring has no room gets the same challenge from
@@ -168,7 +172,7 @@ SEC("tc") int ccr_leaving(struct __sk_buff* skb) {
   const __u32 wanted = header.ack;
   const enum Verdict verdict = pass_leaving(gate, &header, bpf_ktime_get_ns());
   if (verdict == kPass) gate->sack_words = 0;
-  if (header.ack != wanted) take_sack(skb, at, &tcp, gate);
+  if (header.ack != wanted || gate->is_muted) take_sack(skb, at, &tcp, gate);
   if (verdict == kSwallow || rewrite(skb, at, &tcp, &header)) return SWALLOW;
   if (entry->is_local && translate(skb, at, 0, packet.to, entry->other_peer)) return SWALLOW;
   skb->mark = kOwnMark;
@@ -184,30 +188,47 @@ static __always_inline int take_icmp(struct __sk_buff* skb, const struct Packet*
   return TC_ACT_OK;
 }
 
-// Only an owner that has lost its lease can have a successor. It turns the frame into the answer.
-static __always_inline int take_recall(struct __sk_buff* skb, const struct Settings* own) {
+static __always_inline int is_for_this_machine(const struct __sk_buff* skb) {
+  return skb->pkt_type != PACKET_OTHERHOST && !(skb->vlan_present && (skb->vlan_tci & 0xfff) != 0);
+}
+
+CHECKED_ONCE int has_proof(struct __sk_buff* skb, __u32 asker, __u32 proof) {
+  const struct Settings* own = get_settings();
+  __u8 sender[ETH_ALEN] __attribute__((aligned(4))) = {};
+  if (!own || bpf_skb_load_bytes(skb, ETH_ALEN, sender, ETH_ALEN) != 0) return 0;
+  const struct CookieKey key = {{own->recall_key[0], own->recall_key[1]}};
+  return proof == recall_proof(&key, sender, asker);
+}
+
+// A program of its own, for want of stack. The frame becomes each segment in turn, and at last the word that
+// there are more.
+SEC("tc") int ccr_recalled(struct __sk_buff* skb) {
+  if (skb->protocol != bpf_htons(kRecallType) || !is_for_this_machine(skb)) return GO_ON;
+  const struct Settings* own = get_settings();
   struct Recall recall = {};
-  if (bpf_skb_load_bytes(skb, ETH_HLEN, &recall, sizeof recall) != 0 || recall.magic != kRecallMagic ||
-      !is_same(recall.address, own->address))
+  __u16 sender[4] = {};
+  if (!own || bpf_skb_load_bytes(skb, ETH_HLEN, &recall, sizeof recall) != 0 ||
+      recall.magic != kRecallMagic || !is_same(recall.address, own->address) ||
+      bpf_skb_load_bytes(skb, ETH_ALEN, sender, ETH_ALEN) != 0)
     return GO_ON;
-  if (recall.kind == kKeeperIsHere) return capture_stranger(skb, 1);
-  if (bpf_ktime_get_ns() < own->lease_until_ns) return SWALLOW;
-  if (recall.kind == kWhoKeeps) {
-    recall.kind = kKeeperIsHere;
-    if (bpf_skb_store_bytes(skb, ETH_HLEN, &recall, sizeof recall, 0) != 0) return SWALLOW;
-  } else {
-    struct GateEntry* entry = bpf_map_lookup_elem(&gate_entries, &recall.connection);
-    if (!entry || !give_back(skb, &recall, &entry->last)) return SWALLOW;
-  }
-  return send_back(skb, own);
+  if (recall.kind == kHasMore) return capture_stranger(skb, 1);
+  const __u16* own_mac = (const __u16*)own->mac;
+  const int is_own = sender[0] == own_mac[0] && sender[1] == own_mac[1] && sender[2] == own_mac[2];
+  if (!has_proof(skb, recall.asker, recall.proof) || address_to_sender(skb, own) ||
+      !give_back(skb, recall.asker, is_own))
+    return SWALLOW;
+  const __u16 type = bpf_htons(kRecallType);
+  recall.kind = kHasMore;
+  const int failed = bpf_skb_change_tail(skb, ETH_HLEN + sizeof recall, 0) != 0 ||
+                     bpf_skb_store_bytes(skb, 2 * ETH_ALEN, &type, 2, 0) != 0 ||
+                     bpf_skb_store_bytes(skb, ETH_HLEN, &recall, sizeof recall, 0) != 0;
+  return failed ? SWALLOW : bpf_redirect(skb->ifindex, 0);
 }
 
 SEC("tc") int ccr_arriving(struct __sk_buff* skb) {
   struct Settings* own = get_settings();
   struct Packet packet = {};
-  if (!own || skb->pkt_type == PACKET_OTHERHOST || (skb->vlan_present && (skb->vlan_tci & 0xfff) != 0))
-    return GO_ON;
-  if (skb->protocol == bpf_htons(kRecallType)) return take_recall(skb, own);
+  if (!own || !is_for_this_machine(skb)) return GO_ON;
   const int is_ip = read_ip(skb, &packet);
   const int is_ours = is_ip && is_same(packet.to, own->address);
   if (is_arp_about(skb, own->address) || is_discovery_about(skb, &packet, own->address)) {
@@ -222,10 +243,11 @@ SEC("tc") int ccr_arriving(struct __sk_buff* skb) {
   if (packet.protocol != IPPROTO_TCP || bpf_skb_load_bytes(skb, at, &tcp, sizeof tcp) != 0) return SWALLOW;
   struct GateEntry* entry = find_entry(packet.from, tcp.from_port, tcp.to_port);
   struct Gate* gate = entry ? bpf_map_lookup_elem(&gates, &entry->number) : 0;
+  struct Header header = header_of(&packet, &tcp);
+  if (gate ? is_worth_keeping(gate, &header) : is_stray_worth_keeping(&header, own->keeps_strays))
+    keep(skb, &packet, &tcp, !gate);
   if (!gate) return take_stray(skb, &packet, &tcp, own);
   if (skb->mark == kLocalMark && !entry->is_local) return SWALLOW;  // the machine has got its address since
-  struct Header header = header_of(&packet, &tcp);
-  if (is_worth_keeping(gate, &header)) keep(skb, &packet, &header, &entry->last);
   const enum Verdict verdict = pass_arriving(gate, &header);
   if (verdict == kPassAndTell) capture(skb);
   if (verdict == kSwallowAndTell) return capture_stranger(skb, 1);

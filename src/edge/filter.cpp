@@ -42,9 +42,11 @@ bpf_tc_hook hook_of(int device_index, bpf_tc_attach_point point) {
 }
 
 void detach_programs(int device_index, uint32_t handle) {
-  for (const bpf_tc_attach_point point : {BPF_TC_INGRESS, BPF_TC_EGRESS}) {
+  for (const auto& [point, priority] : {std::pair(BPF_TC_INGRESS, kPriority),
+                                        {BPF_TC_INGRESS, kPriorityOfLast},
+                                        {BPF_TC_EGRESS, kPriority}}) {
     const bpf_tc_hook hook = hook_of(device_index, point);
-    const bpf_tc_opts options{.sz = sizeof options, .handle = handle, .priority = kPriority};
+    const bpf_tc_opts options{.sz = sizeof options, .handle = handle, .priority = priority};
     bpf_tc_detach(&hook, &options);
   }
 }
@@ -68,7 +70,7 @@ void silence_library() {  // it would write to standard error, also of what is e
 
 }  // namespace
 
-Result<std::unique_ptr<Filter>> Filter::load(const tcp::Ip& ip) {
+Result<std::unique_ptr<Filter>> Filter::load(const tcp::Ip& ip, const tcp::CookieKey& recall_key) {
   silence_library();
   std::unique_ptr<Filter> filter(new Filter(ip));
   std::string log(64 * kKiB, '\0');  // written only after a failure
@@ -84,8 +86,9 @@ Result<std::unique_ptr<Filter>> Filter::load(const tcp::Ip& ip) {
   filter->gate_entries_ = filter->map_fd("gate_entries");
   filter->ring_ = ring_buffer__new(filter->map_fd("captures"), on_capture, filter.get(), nullptr);
   if (filter->ring_ == nullptr) return fail_errno("map the packet filter's ring");
-  std::memcpy(reinterpret_cast<Settings*>(filter->settings_.data())->address, ip.bytes.data(),
-              ip.bytes.size());
+  Settings& settings = *reinterpret_cast<Settings*>(filter->settings_.data());
+  std::memcpy(settings.address, ip.bytes.data(), ip.bytes.size());
+  std::ranges::copy(recall_key.words, settings.recall_key);
   filter->free_gates_.resize(kGates);
   std::iota(filter->free_gates_.begin(), filter->free_gates_.end(), 0);
   return filter;
@@ -157,6 +160,7 @@ Result<> Filter::attach(const Device& device) {
   };
   if (add("ccr_last", BPF_TC_EGRESS, kHandleOfLast, kPriorityOfLast) &&
       add("ccr_leaving", BPF_TC_EGRESS, handle_of(ip_), kPriority) &&
+      add("ccr_recalled", BPF_TC_INGRESS, handle_of(ip_), kPriorityOfLast) &&
       add("ccr_arriving", BPF_TC_INGRESS, handle_of(ip_), kPriority))
     return {};
   auto error =
@@ -172,6 +176,10 @@ void Filter::retire(const std::function<void()>& close_sockets) {
   is_retired_ = true;
   close_sockets();
   lock_ = {};  // only now may a successor on this machine take their ports
+}
+
+void Filter::keep_strays(bool keeps) {
+  CCR_SHARED(reinterpret_cast<Settings*>(settings_.data())->keeps_strays) = keeps;
 }
 
 void Filter::set_lease(Time until) {

@@ -19,7 +19,7 @@ namespace ccr::edge {
 
 class Filter {
  public:
-  static Result<std::unique_ptr<Filter>> load(const tcp::Ip& ip);
+  static Result<std::unique_ptr<Filter>> load(const tcp::Ip& ip, const tcp::CookieKey& recall_key);
   ~Filter();
 
   static Result<> add_hook(const Device& device);
@@ -27,10 +27,12 @@ class Filter {
   static bool is_attached(const Device& device, const tcp::Ip& ip);  // by a process that lives
 
   Result<> attach(const Device& device);  // EADDRINUSE if another is
+  bool is_attached() const { return static_cast<bool>(lock_); }
   // It stays on the device as a dead process's would, with the gates that `close_sockets` removes, so that a
   // successor can recall their segments.
   void retire(const std::function<void()>& close_sockets);
 
+  void keep_strays(bool keeps);  // data that finds no gate, for a recall
   void set_lease(Time until);
   void set_cookie_key(const tcp::CookieKey& key);
   uint64_t count_challenged() const;  // SYNs, since it got that key

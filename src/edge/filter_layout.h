@@ -23,6 +23,8 @@ struct Settings {
   __u64 lease_until_ns;  // CLOCK_MONOTONIC
   __u8 mac[8];           // the device's, in the first six
   __u64 cookie_key[2];
+  __u64 recall_key[2];  // which only the workload's copies know
+  __u64 keeps_strays;   // since its sockets are yet to be made
   // The filter writes these.
   __u64 challenged;
   __u32 proven[kProvenSlots];  // the cookies of strangers that have answered a challenge
@@ -33,36 +35,24 @@ struct GateKey {  // in the wire's byte order
   __u16 peer_port, own_port;
 };
 
-enum { kMostKeptHeaders = 120, kMostKeptData = 1460 };
-
-struct LastSegment {  // the filter's own
-  __u32 is_locked;
-  __u32 seq, end;
-  __u16 size;  // 0 if there is none
-  __u8 tcp_at, is_merged;
-  __u64 arrived_ns;
-  __u8 bytes[kMostKeptHeaders + kMostKeptData];  // an IP packet
-};
-
 // The kernel would reach a peer on its own machine by the loopback device, past the filter. So such a socket
 // takes its own address for the peer's, and the filter translates. It then has an entry under either address.
 struct GateEntry {
   __u32 number;
   __u32 is_local;
   __u32 other_peer[4];  // if it is local
-  struct LastSegment last;
 };
 
 // What a successor and its predecessors' filters say to each other, right behind an Ethernet header.
-enum { kRecallType = 0x88b5, kRecallMagic = 0x31726363 };  // IEEE 802's type for local use, and "ccr1"
-enum { kWhoKeeps, kKeeperIsHere, kGiveBack };
+enum { kRecallType = 0x88b5, kRecallMagic = 0x32726363 };  // IEEE 802's type for local use, and "ccr2"
+enum { kGiveBack, kHasMore };
 
 struct Recall {  // in the wire's byte order
   __u32 magic;
   __u8 kind, unused[3];
   __u32 address[4];
-  struct GateKey connection;  // these two for kGiveBack
-  __u32 expected;
+  __u32 asker;  // a random number. A keeper gives each segment to it once
+  __u32 proof;
 };
 
 struct Capture {  // the start of a frame that the owner must see

@@ -10,6 +10,7 @@
 #include <bpf/bpf_endian.h>
 #include <bpf/bpf_helpers.h>
 
+#include "edge/filter_layout.h"
 #include "protocol/tcp/gate.h"
 
 #define GO_ON TC_ACT_UNSPEC    // to the next filter
@@ -33,6 +34,10 @@ struct Tcp {  // in the wire's byte order
 
 static __always_inline int is_same(const __u32* a, const __u32* b) {
   return a[3] == b[3] && a[2] == b[2] && a[1] == b[1] && a[0] == b[0];
+}
+
+static __always_inline struct GateKey key_of(const __u32* peer, __u16 peer_port, __u16 own_port) {
+  return (struct GateKey){{peer[0], peer[1], peer[2], peer[3]}, peer_port, own_port};
 }
 
 static __always_inline int read_ip(struct __sk_buff* skb, struct Packet* packet) {

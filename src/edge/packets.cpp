@@ -17,12 +17,13 @@ constexpr size_t kIpV4Bytes = 20;
 constexpr uint8_t kHops = 64;
 constexpr uint8_t kDiscoveryHops = 255;  // which proves that no router has passed it on
 constexpr std::array<uint8_t, 6> kArpOfIpV4 = {0, 1, 8, 0, 6, 4};
-constexpr Mac kBroadcast = {0xff, 0xff, 0xff, 0xff, 0xff, 0xff};
 constexpr Ip kAllNodes = {{0xff, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1}};
 
 enum ArpOperation : uint16_t { kRequest = 1, kReply = 2 };
 enum TcpOption : uint8_t { kEnd = 0, kNoOperation = 1, kMss = 2, kScale = 3, kSackPermitted = 4 };
 enum IcmpType : uint8_t { kPong = 0, kPing = 8, kPingV6 = 128, kPongV6, kSolicitation = 135, kAdvertisement };
+constexpr std::array<uint8_t, 8> kHostUnreachable = {3, 1};
+constexpr std::array<uint8_t, 8> kNoRouteV6 = {1, 0};
 enum AdvertisementFlags : uint8_t { kOverrides = 0x20, kSolicited = 0x40 };
 constexpr uint8_t kTargetsMacOption = 2;
 
@@ -210,14 +211,6 @@ Bytes discovery_frame(IcmpType type, uint8_t flags, const tcp::Neighbour& from, 
   return frame;
 }
 
-Bytes frame_of(Recall recall, const tcp::Neighbour& own, const Mac& to) {
-  recall.magic = kRecallMagic;
-  std::memcpy(recall.address, own.ip.bytes.data(), sizeof recall.address);
-  Bytes frame = ethernet_header(to, own.mac, kRecallType);
-  Writer(frame).fixed(recall);
-  return frame;
-}
-
 }  // namespace
 
 Packet parse_frame(ByteView frame) {
@@ -226,7 +219,7 @@ Packet parse_frame(ByteView frame) {
   const auto sender = reader.fixed<Mac>();
   const uint16_t type = read16(reader);
   if (type == ETHERTYPE_ARP) return parse_arp(reader);
-  if (type == kRecallType) return reader.fixed<Recall>().kind == kKeeperIsHere ? Keeper{sender} : Packet();
+  if (type == kRecallType) return reader.fixed<Recall>().kind == kHasMore ? Keeper{sender} : Packet();
   if (type != ETHERTYPE_IP && type != ETHERTYPE_IPV6) return {};
   const std::optional<Datagram> datagram = read_datagram(reader, type == ETHERTYPE_IP);
   if (!datagram) return {};
@@ -253,6 +246,17 @@ void write_segment(Bytes& to, const Ip& own, const tcp::Segment& segment) {
       writer.fixed(std::array<uint8_t, 4>{kNoOperation, kNoOperation, kSackPermitted, 2});
     for (size_t i = 0; i < segment.sack_words; ++i) writer.fixed(segment.sack[i]);
     to.resize(to.size() + segment.header.length);
+  });
+}
+
+// It quotes the headers of a segment from the peer.
+void write_unreachable(Bytes& to, const Ip& own, const tcp::Tuple& tuple, uint32_t peers_seq) {
+  Bytes quoted;
+  write_segment(quoted, tuple.peer,
+                {{own, tuple.own_port, tuple.peer_port}, {.seq = peers_seq, .flags = tcp::kAck}});
+  write_datagram(to, {own, tuple.peer, icmp_of(own)}, 2, [&](Writer& writer) {
+    writer.fixed(own.is_v4() ? kHostUnreachable : kNoRouteV6);
+    writer.raw(quoted);
   });
 }
 
@@ -283,14 +287,15 @@ Bytes probe_frame(const Mac& own, const Ip& target) {
   return discovery_frame(kSolicitation, 0, {.mac = own}, {mac_of_group(group), group}, target);
 }
 
-Bytes who_keeps_frame(const tcp::Neighbour& own) { return frame_of({.kind = kWhoKeeps}, own, kBroadcast); }
-
-Bytes recall_frame(const tcp::Neighbour& own, const Mac& keeper, const tcp::Tuple& tuple, uint32_t expected) {
-  Recall recall{.kind = kGiveBack,
-                .connection = {.peer_port = htons(tuple.peer_port), .own_port = htons(tuple.own_port)},
-                .expected = htonl(expected)};
-  std::memcpy(recall.connection.peer, tuple.peer.bytes.data(), sizeof recall.connection.peer);
-  return frame_of(recall, own, keeper);
+Bytes recall_frame(const tcp::Neighbour& own, const Mac& keeper, const tcp::CookieKey& key, uint32_t asker) {
+  Recall recall{.magic = kRecallMagic,
+                .kind = kGiveBack,
+                .asker = asker,
+                .proof = tcp::recall_proof(&key, own.mac.data(), asker)};
+  std::memcpy(recall.address, own.ip.bytes.data(), sizeof recall.address);
+  Bytes frame = ethernet_header(keeper, own.mac, kRecallType);
+  Writer(frame).fixed(recall);
+  return frame;
 }
 
 Ip solicited_group(const Ip& ip) {

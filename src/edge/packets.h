@@ -3,12 +3,14 @@
 
 #include <variant>
 
+#include "protocol/tcp/cookie.h"
 #include "protocol/tcp/kernel.h"
 
 namespace ccr::edge {
 
 namespace tcp = protocol::tcp;
 using Mac = std::array<uint8_t, 6>;
+inline constexpr Mac kBroadcast = {0xff, 0xff, 0xff, 0xff, 0xff, 0xff};
 
 struct Question {  // who has `target`? A probe's sender has no address yet, and gives zeros
   tcp::Neighbour asker;
@@ -21,7 +23,7 @@ struct Ping {
   tcp::Ip from;
   ByteView body;  // after the checksum
 };
-struct Keeper {  // an earlier owner's machine, whose filter may have segments to give back
+struct Keeper {  // an earlier owner's machine, whose filter has more segments to give back
   Mac mac;
 };
 using Packet = std::variant<std::monostate, tcp::Segment, Question, Claim, Ping, Keeper>;
@@ -29,8 +31,9 @@ using Packet = std::variant<std::monostate, tcp::Segment, Question, Claim, Ping,
 // Takes the start of an Ethernet frame from anybody. What is malformed, or of no use, is the monostate.
 Packet parse_frame(ByteView frame);
 
-// These two append an IP packet.
+// These three append an IP packet.
 void write_segment(Bytes& to, const tcp::Ip& own, const tcp::Segment& segment);
+void write_unreachable(Bytes& to, const tcp::Ip& own, const tcp::Tuple& tuple, uint32_t peers_seq);
 void write_pong(Bytes& to, const tcp::Ip& own, const Ping& ping);
 
 // Ethernet frames, of ARP or of neighbour discovery.
@@ -38,9 +41,8 @@ Bytes announcement_frame(const tcp::Neighbour& own);
 Bytes answer_frame(const tcp::Neighbour& own, const tcp::Neighbour& asker);
 Bytes probe_frame(const Mac& own, const tcp::Ip& target);
 
-// Ethernet frames, for earlier owners' filters (T7).
-Bytes who_keeps_frame(const tcp::Neighbour& own);
-Bytes recall_frame(const tcp::Neighbour& own, const Mac& keeper, const tcp::Tuple& tuple, uint32_t expected);
+// For an earlier owner's filter, or for all (T7).
+Bytes recall_frame(const tcp::Neighbour& own, const Mac& keeper, const tcp::CookieKey& key, uint32_t asker);
 
 tcp::Ip solicited_group(const tcp::Ip& ip);  // to which questions about an IPv6 address go
 

@@ -73,6 +73,16 @@ Result<Fd> open_frame_socket(const Device& device, uint16_t type, int mark) {
   return socket;
 }
 
+Result<std::shared_ptr<const FrameSockets>> FrameSockets::open() {
+  auto sockets = std::make_shared<FrameSockets>();
+  for (const auto& [socket, mark] :
+       {std::pair(&sockets->claims, kClaimMark), {&sockets->unleased, kOwnMark}}) {
+    *socket = CCR_TRY(open_frame_socket({}, 0, mark));
+    CCR_TRY(set_option(*socket, SOL_SOCKET, SO_SNDBUFFORCE, kSendBufferBytes, "SO_SNDBUFFORCE"));
+  }
+  return sockets;
+}
+
 void send_frame(const Fd& socket, const Device& device, ByteView frame) {
   const sockaddr_ll to{.sll_family = AF_PACKET,
                        .sll_protocol = Reader(frame.subspan(kEthernetTypeAt)).fixed<uint16_t>(),

@@ -39,4 +39,14 @@ class PacketQueue {
 Result<Fd> open_frame_socket(const Device& device, uint16_t type, int mark);
 void send_frame(const Fd& socket, const Device& device, ByteView frame);
 
+// All addresses of a process share these, which it should open first of all. Linux closes a dying process's
+// descriptors from the highest down, and waits 20 ms for each packet socket. No replica's link must close
+// later.
+struct FrameSockets {
+  static Result<std::shared_ptr<const FrameSockets>> open();
+
+  Fd claims;  // its frames leave only within the address's lease
+  Fd unleased;
+};
+
 }  // namespace ccr::edge

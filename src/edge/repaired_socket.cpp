@@ -27,7 +27,6 @@ Result<> prepare(const Fd& socket, const Device& device, bool is_v4, uint16_t ms
   CCR_TRY(set_option(socket, SOL_TCP, TCP_NODELAY, 1, "TCP_NODELAY"));
   CCR_TRY(set_option(socket, SOL_TCP, TCP_NOTSENT_LOWAT, kMostUnsentBytes, "TCP_NOTSENT_LOWAT"));
   net::reset_on_close(socket.get());  // so no orphan holds its ports. The filter swallows the reset
-  net::probe_when_idle(socket.get(), kIdleBeforeProbe);
   net::probe_at_least_every(socket.get(), kLongestProbeInterval);
   return {};
 }
@@ -58,9 +57,7 @@ Result<> establish(const Fd& socket, const tcp::Ip& own, const tcp::Ip& peer, co
                                  .rcv_wnd = gate.kernel_edge - gate.ack_limit,
                                  .rcv_wup = gate.ack_limit};
   CCR_TRY(set_option(socket, SOL_TCP, TCP_REPAIR_WINDOW, window, "TCP_REPAIR_WINDOW"));
-  CCR_TRY(set_option(socket, SOL_TCP, TCP_REPAIR, TCP_REPAIR_OFF_NO_WP, "TCP_REPAIR"));
-  if (::send(socket.get(), "", 1, MSG_NOSIGNAL) != 1) return fail_errno("send");  // it has no gate yet
-  return {};
+  return set_option(socket, SOL_TCP, TCP_REPAIR, TCP_REPAIR_OFF_NO_WP, "TCP_REPAIR");
 }
 
 tcp::Socket::Transfer transfer_of(ssize_t result) {
@@ -86,6 +83,11 @@ Result<std::unique_ptr<RepairedSocket>> RepairedSocket::open(const Device& devic
 RepairedSocket::~RepairedSocket() {
   filter_.remove_gate(tuple_, is_local_, gate_);
   net::reset_now(socket_.get());  // its ports are free at once, even if a new child still has the descriptor
+}
+
+int RepairedSocket::begin() {
+  net::probe_when_idle(socket_.get(), kIdleBeforeProbe);
+  return ::send(socket_.get(), "", 1, MSG_NOSIGNAL) == 1 ? 0 : errno;  // its gate does not pass that
 }
 
 tcp::Socket::Transfer RepairedSocket::read(std::span<uint8_t> into) {

@@ -17,6 +17,7 @@ class RepairedSocket final : public tcp::Socket {
   void keep(net::Watch watch) { watch_ = std::move(watch); }
 
   tcp::Gate& gate() override { return *gate_; }
+  int begin() override;
   Transfer read(std::span<uint8_t> into) override;
   Transfer write(ByteView bytes) override;
   uint64_t count_unacknowledged() override;

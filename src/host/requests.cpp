@@ -156,6 +156,7 @@ directory::HostInfo Requests::describe_host(const std::vector<Census::Row>& rows
   host.cannot_log = services_.cannot_log_from.load() <= Clock::now();
   host.client_subnets = services_.client_device.subnets();
   host.client_problem = services_.client_device.problem();
+  host.lowest_port = services_.client_device.lowest_port();
   const protocol::Notary as_notary = services_.notary->self();
   host.disk = as_notary.disk;
   host.boot = as_notary.boot;

@@ -18,6 +18,11 @@ constexpr uint64_t kOrdinaryOutputPerByte = 8;
 
 }  // namespace
 
+void Ration::expect_backlog() {
+  earned_ = kUsualWindow;
+  expects_backlog_ = true;
+}
+
 void Ration::on_passed(size_t bytes, uint64_t end_offset) {
   if (newest_.bytes > in_flight_ / kPiecesInFlight) earlier_.push_back(std::exchange(newest_, {}));
   newest_ = {newest_.bytes + bytes, end_offset};
@@ -41,7 +46,7 @@ void Ration::on_burst(size_t bytes, Time now) {
   const Duration gap = std::min(now - std::exchange(last_burst_, now), kForgetAfter);
   const bool rested = gap == kForgetAfter;
   follow_flow(bytes, gap);
-  if (!is_at_rest()) return;
+  if (!is_at_rest() || std::exchange(expects_backlog_, false)) return;
   const uint64_t trusted = rested ? std::min(earned_, kUsualWindow) : earned_;
   sample_ = bytes > trusted + unanswered_ / kLongRequestShare ? kFirstSample : 0;
   if (sample_ != 0) recent_input_ = recent_output_ = 0;

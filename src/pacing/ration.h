@@ -24,6 +24,8 @@ class Ration {
   Ration() = default;
   explicit Ration(uint64_t earned) : earned_(earned) {}
   uint64_t earned() const { return earned_; }
+  // After a takeover, which has lost what it had earned. A sample would cost that backlog three rounds.
+  void expect_backlog();
 
   // Offsets are those of the gateway's input stream.
   void on_passed(size_t bytes, uint64_t end_offset);
@@ -65,6 +67,7 @@ class Ration {
   uint64_t cost_per_byte_ = 0;
   uint64_t flow_ = 0;  // input that was answered in about the last tenth of a second
   Time last_burst_{};
+  bool expects_backlog_ = false;
 };
 
 }  // namespace ccr::pacing

@@ -77,6 +77,10 @@ class Node {
   CopyId sealing_id(Time now) const;  // with record(), what its next Sealing starts from
   bool is_deleted() const { return keeper_.deleted(); }
   bool would_take_over() const { return would_take_over_; }
+  bool expects_takeover(Time now) const {  // by this copy, of a silent primary
+    return self_.role == Role::kStandby && record().has_replica(self_.id) && suspicion_ &&
+           suspicion_->expects_takeover(now);
+  }
   bool awaits_recovery() const { return !keeper_.fault().empty(); }  // etcd has lost what it held
   // If not empty, what an operator must mend before this copy is of use.
   std::string problem() const;

@@ -112,6 +112,7 @@ TEST_P(Failover, APeerThatHasMoreThanTheCheckpointIsReset) {
   ASSERT_TRUE(run_until([&] { return peer.received() > later; }));
   workload_->kill(primary_);
   workload_->checkpoint = backup;
+  workload_->listens_early = false;
   workload_->start_primary(Network::kSecondHost);
   ASSERT_TRUE(run_until([&] { return peer.error() != 0 && workload_->controls().rollbacks == 1; }));
   EXPECT_EQ(peer.error(), ECONNRESET);

@@ -51,7 +51,7 @@ void Peer::write(Time now) {
     is_writable_ = count >= 0;
     sent_ += std::max<ssize_t>(count, 0);
   }
-  if (is_writable_ && sent_ == habits_.total && !std::exchange(has_shut_down_, true))
+  if (is_writable_ && habits_.shuts_down && sent_ == habits_.total && !std::exchange(has_shut_down_, true))
     ::shutdown(socket_.get(), SHUT_WR);
 }
 

@@ -15,6 +15,7 @@ class Peer {
     uint64_t total = UINT64_MAX;   // then it shuts down
     uint64_t echoed = UINT64_MAX;  // what the guest answers at most
     bool reads = true;
+    bool shuts_down = true;
   };
   enum class State : uint8_t { kRunning, kEnded, kFailed };
 
@@ -22,6 +23,7 @@ class Peer {
 
   void step(Time now);
   void finish() { habits_.total = std::min(habits_.total, wanted_); }
+  void allow(uint64_t total) { habits_.total = total; }
   void begin_reading() { habits_.reads = is_readable_ = true; }
 
   State state() const { return state_; }

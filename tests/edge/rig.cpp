@@ -45,6 +45,11 @@ void keep_only_needed_capabilities() {
 
 }  // namespace
 
+Result<Reservation> reserve(const tcp::Subnet& address) {
+  return Reservation::make(CCR_TRY(Device::find(Network::kDevice)), address, CCR_TRY(FrameSockets::open()),
+                           {});
+}
+
 Workload::Workload(const Network& network, net::Loop& loop, int last_part)
     : network_(network), loop_(loop), address_(network.address(last_part)) {
   const Fd memory(::memfd_create("controls", MFD_CLOEXEC));
@@ -79,9 +84,11 @@ pid_t Workload::start_primary(Network::Machine machine, Duration notice) {
   network_.enter(machine);
   keep_only_needed_capabilities();
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
-  Result<Reservation> reservation = Reservation::make(Device::find(Network::kDevice).value(), address_);
+  Result<Reservation> reservation = reserve(address_);
   if (!reservation) fmt::print(stderr, "{}\n", reservation.error().message);
   CCR_CHECK(reservation.has_value());
+  for (; controls().only_catches; std::this_thread::sleep_for(1ms))
+    CCR_CHECK(reservation->catch_packets().has_value());
   std::this_thread::sleep_until(noticed);
   run_primary(std::move(*reservation), link);
 }
@@ -91,6 +98,7 @@ void Workload::run_primary(Reservation reservation, const Fd& link) {
   tcp::StandIn guest;
   Edge edge(loop, std::move(reservation), checkpoint.table, guest);
   guest.inherit(edge.service(), checkpoint);
+  if (listens_early) CCR_CHECK(edge.listen(Clock::now()).has_value());
   const net::Watch watch = loop.watch(link.get(), EPOLLIN | EPOLLOUT | EPOLLET, [](uint32_t) {});
   net::ByteQueue unsent;
   std::deque<Time> closed;

@@ -16,12 +16,15 @@
 
 namespace ccr::edge {
 
+Result<Reservation> reserve(const tcp::Subnet& address);  // on the machine that the thread is in
+
 // One address, with its checkpoint and its primaries.
 class Workload {
  public:
   // In memory that all its primaries share with the test.
   struct Controls {
     std::atomic<bool> is_asleep;
+    std::atomic<bool> only_catches;  // a successor, before it takes over
 
     std::atomic<uint16_t> port_to_dial;
     std::atomic<uint8_t> host_to_dial;
@@ -46,7 +49,8 @@ class Workload {
 
   tcp::TestCheckpoint checkpoint;
   Duration commit_time = 2ms;
-  bool is_stalled = false;  // entries are neither applied nor acknowledged
+  bool listens_early = true;  // as a successor does unless there was an outage
+  bool is_stalled = false;    // entries are neither applied nor acknowledged
   uint64_t entries = 0;
   uint64_t change_bytes = 0;
 

@@ -1,6 +1,7 @@
 // One primary on the real kernel.
 #include <gmock/gmock.h>
 #include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/wait.h>
 
 #include <fstream>
@@ -64,6 +65,20 @@ struct Served : Rig {
       return !heard.empty() && heard.back() == last;
     }));
     return std::ranges::count(heard, first) != 0;
+  }
+
+  // Its client has one request at a time, and never sends that again.
+  Peer& connect_without_timer() {
+    network_->run(Network::kClients,
+                  fmt::format("ip route add {} dev eth0 rto_min 60s", workload_->ip().text()));
+    Peer& peer = connect(tcp::kEchoPort, {.message_bytes = 3000, .total = 3000, .shuts_down = false});
+    EXPECT_TRUE(run_until([&] { return peer.received() == 3000 && peer.unacknowledged() == 0; }));
+    return peer;
+  }
+  bool clients_send_to(Network::Machine machine) const {
+    const std::string look = fmt::format("ip neighbour show {} | grep -q {:02x}", workload_->ip().text(),
+                                         fmt::join(device(machine).mac, ":"));
+    return std::system(look.c_str()) == 0;
   }
 
   Mac hosts_mac{};
@@ -267,6 +282,80 @@ TEST_P(Served, AnIdlePrimaryAnswersForItsAddress) {
   EXPECT_TRUE(run_until([&] { return ::recv(socket.get(), ping.data(), ping.size(), 0) == 64; }));
 }
 
+TEST_P(Served, ASuccessorHasWhatItCaughtAsAStandby) {
+  Peer& peer = connect_without_timer();
+  network_->set_plugged(machine_, false);
+  workload_->kill(primary_);
+  workload_->controls().only_catches = true;
+  workload_->start_primary(Network::kSecondHost);
+  ASSERT_TRUE(run_until([&] { return clients_send_to(Network::kSecondHost); }));
+  peer.allow(6000);
+  ASSERT_TRUE(run_until([&] { return peer.sent() == 6000; }));
+  workload_->controls().only_catches = false;
+  EXPECT_TRUE(run_until([&] { return peer.received() == 6000; }));
+}
+
+TEST_P(Served, APrimaryGetsBackWhatAStandbyCaughtInVain) {
+  Peer& peer = connect_without_timer();
+  network_->enter(Network::kSecondHost);
+  Reservation standby = reserve(network_->address(100)).value();
+  ::kill(primary_, SIGSTOP);
+  ASSERT_EQ(::waitpid(primary_, nullptr, WUNTRACED), primary_);
+  ASSERT_TRUE(standby.catch_packets());
+  network_->enter(Network::kClients);
+  ASSERT_TRUE(run_until([&] { return clients_send_to(Network::kSecondHost); }));
+  peer.allow(6000);
+  ASSERT_TRUE(run_until([&] { return peer.sent() == 6000; }));
+  standby.stop_catching();
+  ::kill(primary_, SIGCONT);
+  EXPECT_TRUE(run_until([&] { return peer.received() == 6000; }));
+}
+
+// The keeper answers in order, so the second question shows that the first got nothing.
+TEST_P(Served, ASynIsGivenBackOnlyToWhoHasTheKey) {
+  hosts_mac = device(machine_).mac;
+  const Device own = device(Network::kClients);
+  const Fd wire = open_frame_socket(own, GetParam() ? 0x86dd : 0x800, 0).value();
+  workload_->kill(primary_);
+  send_frame(wire, own, frame_to_address(network_->address(200).ip, 5555, {.flags = tcp::kSyn}));
+  const Mac stranger{2, 0, 0, 0, 0, 7};
+  network_->run(Network::kClients, "ip link set eth0 promisc on");
+  send_frame(wire, own, recall_frame({stranger, workload_->ip()}, hosts_mac, {{1, 2}}, 1));
+  std::array<uint8_t, kCapturedBytes> frame{};
+  ASSERT_TRUE(run_until([&] {
+    send_frame(wire, own, recall_frame({own.mac, workload_->ip()}, hosts_mac, {}, 2));
+    return ::recv(wire.get(), frame.data(), frame.size(), 0) > 0 &&
+           std::holds_alternative<tcp::Segment>(parse_frame(frame));
+  }));
+  EXPECT_EQ(std::get<tcp::Segment>(parse_frame(frame)).tuple.peer_port, 5555);
+  EXPECT_EQ(Reader(frame).fixed<Mac>(), own.mac);
+}
+
+TEST_P(Served, AnIcmpErrorUndoesAPeersBackoff) {
+  Peer& peer = connect(tcp::kEchoPort, {.total = 100, .shuts_down = false});
+  ASSERT_TRUE(run_until([&] { return peer.received() == 100; }));
+  workload_->kill(primary_);
+  peer.allow(200);
+  const auto backoffs = [&] {
+    tcp_info info{};
+    socklen_t size = sizeof info;
+    ::getsockopt(peer.socket().get(), SOL_TCP, TCP_INFO, &info, &size);
+    return info.tcpi_backoff;
+  };
+  ASSERT_TRUE(run_until([&] { return backoffs() >= 2; }));
+  const int before = backoffs();
+  PacketQueue queue = network_->inside(
+      machine_, [&] { return PacketQueue::open(*Device::find(Network::kDevice), workload_->ip()).value(); });
+  const tcp::Handshake& handshake = record().handshake;
+  EXPECT_TRUE(run_until([&] {
+    write_unreachable(queue.add(handshake.tuple.peer), workload_->ip(), handshake.tuple,
+                      handshake.peer_first + 101);
+    queue.flush();
+    return backoffs() < before;
+  }));
+  EXPECT_EQ(peer.state(), Peer::State::kRunning);
+}
+
 TEST_P(Served, APrimaryWithoutALeaseDoesNot) {
   workload_->is_stalled = true;
   run_for(100ms);
@@ -297,7 +386,7 @@ TEST_P(Served, OneMachineServesAnAddressOnce) {
   const Device host = device(machine_);
   network_->enter(machine_);
   tcp::StandIn guest;
-  Edge second(loop_, Reservation::make(host, network_->address(100)).value(), {}, guest);
+  Edge second(loop_, reserve(network_->address(100)).value(), {}, guest);
   EXPECT_EQ(second.start(Clock::now()).error().code, EADDRINUSE);
   workload_->kill(primary_);
   ASSERT_TRUE(second.start(Clock::now()));

@@ -53,7 +53,15 @@ Time Address::write(Time now) {
   const bool must_attach = primary != nullptr && !primary->stopping() && !is_attached_;
   if (!service_) return must_attach ? now : Time::max();
   if (primary != nullptr) service_->set_lease(primary->lease_end());
-  if (!is_started_ && stream_->may_start() && cluster_.subnet->join(*this)) {
+  const bool may_listen = primary != nullptr && stream_->may_listen();
+  if (!is_listening_ && (may_listen || stream_->may_start()) && cluster_.subnet->join(*this)) {
+    is_listening_ = true;
+    if (!stream_->may_start()) {
+      cluster_.subnet->claim(machine());
+      service_->listen(now);
+    }
+  }
+  if (is_listening_ && !is_started_ && stream_->may_start()) {
     is_started_ = true;
     service_->start(now);
   }
@@ -73,7 +81,8 @@ void Address::end_term(bool may_restart) {
 }
 
 void Address::stop() {
-  if (std::exchange(is_started_, false)) cluster_.subnet->leave(*this);
+  is_started_ = false;
+  if (std::exchange(is_listening_, false)) cluster_.subnet->leave(*this);
   service_.reset();
   stream_.reset();
   kernel_.reset();
@@ -100,7 +109,7 @@ void Address::set_kernels_alarm() {
   world.after((kernels_alarm_ = due) - world.now(), [this, due] {
     if (due != kernels_alarm_) return;
     kernels_alarm_ = Time::max();
-    if (!is_started_) return;
+    if (!is_listening_) return;
     now_ = machine().clock();
     kernel_->tick();
     flush();

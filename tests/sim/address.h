@@ -46,6 +46,7 @@ class Address final : private protocol::AddressEnvironment {
   protocol::GatewayId stream_id_ = 0;
   uint64_t generation_ = 0;
   bool is_attached_ = false;
+  bool is_listening_ = false;
   bool is_started_ = false;
   Time stream_due_ = Time::max();
   Time kernels_alarm_ = Time::max();           // in true time

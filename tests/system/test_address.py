@@ -5,6 +5,7 @@ import re
 import socket
 import struct
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -183,6 +184,8 @@ def test_a_host_needs_only_the_units_capabilities_and_names_one_that_it_lacks(cl
     wait_for("a refusal", lambda: is_refused("needs CAP_NET_BIND_SERVICE"), PATIENCE_SECONDS)
     create(cluster, "ccr-sessions-guest")
     assert ask(connect(cluster), "count") == "0"
+    with pytest.raises(Failure, match="needs CAP_NET_BIND_SERVICE"):
+        ccr(cluster, "set", "app", "--port", 443)
     (guest,) = children(cluster.processes[PRIMARY].pid)
     sets = re.findall(r"Cap(?:Inh|Prm|Eff|Amb):\s(\w+)", Path(f"/proc/{guest}/status").read_text())
     assert [int(each, 16) for each in sets] == [0] * 4
@@ -249,6 +252,58 @@ def test_after_an_outage_the_guest_first_hears_who_has_left(cluster):
     run(["nft", f"table ip vanished {{ chain input {{ {drop} }}; }}"])
     cluster.repair()
     assert receive(staying, 2) == b"1\n"
+
+
+def create_restless(cluster):
+    """Returns its status, a client, and the MACs of its primary and standby."""
+    create(cluster, "ccr-tally-guest")
+    connection = connect(cluster)
+    ask(connection, "timer sound")
+    wait_for("its timer", lambda: ask(connection, "ticks") != "0")
+    status = protected(cluster)
+    nodes = [cluster.network.nodes[status[role]] for role in ("primary", "standby")]
+    return status, connection, *(one.run(f"ip -brief link show {Segment.DEVICE}").split()[2] for one in nodes)
+
+
+def await_neighbour(mac):
+    wait_for("a claim", lambda: mac in run(["ip", "neighbour", "show", ip_of(ADDRESS)]), PATIENCE_SECONDS)
+
+
+def test_a_standby_catches_packets_before_its_takeover_is_sealed(cluster):
+    status, connection, _, standby = create_restless(cluster)
+    cluster.freeze(*set(status["notaries"]) - {status[role] for role in ROLES})
+    cluster.die_silently(status["primary"])
+    await_neighbour(standby)
+    cluster.repair()
+    assert ask(connection, "add") == "1"
+
+
+def test_a_primary_claims_its_address_again_after_a_silence(cluster):
+    """A standby may have caught its packets meanwhile, unheard."""
+    status, connection, primary, standby = create_restless(cluster)
+    time.sleep(1.5)  # its first announcements end
+    cluster.freeze(*cluster.etcd, status["primary"])
+    run(["ip", "neighbour", "replace", ip_of(ADDRESS), "dev", "segment", "lladdr", standby, "nud", "stale"])
+    time.sleep(0.2)
+    cluster.repair(status["primary"])
+    await_neighbour(primary)
+    assert ask(connection, "add") == "1"
+
+
+def test_ports_change_and_clients_stay(cluster):
+    def reach(port):
+        return cluster.scope.enter_context(socket.create_connection((ip_of(ADDRESS), port), PATIENCE_SECONDS))
+
+    create(cluster, "ccr-sessions-guest")
+    old = reach(PORT)
+    assert ask(old, "logon 0") == "1"
+    ccr(cluster, "set", "app", "--port", PORT + 1)
+    for _ in range(2):
+        assert ask(reach(PORT + 1), "count") == ask(old, "count") == "1"
+        with pytest.raises(ConnectionRefusedError):
+            reach(PORT)
+        cluster.kill(protected(cluster)["primary"])
+        cluster.repair()
 
 
 def test_a_forced_recovery_resets_its_clients(cluster):

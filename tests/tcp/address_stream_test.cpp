@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include "tests/sim/open_bug.h"
+
 namespace ccr::protocol {
 namespace {
 
@@ -13,6 +15,7 @@ struct QuietSocket final : tcp::Socket {
   };
   QuietSocket(tcp::Gate& gate, Arrivals& arrived) : shared(gate), arrivals(arrived) {}
   tcp::Gate& gate() override { return shared; }
+  int begin() override { return 0; }
   Transfer read(std::span<uint8_t> into) override {
     if (arrivals.bytes == 0) return {.error = arrivals.has_fin ? 0 : EAGAIN};
     const size_t count = std::min(arrivals.bytes, into.size());
@@ -33,6 +36,7 @@ struct Successor : testing::Test, tcp::Kernel, AddressEnvironment {
   }
   void send(const tcp::Segment& /*segment*/, Recipient /*recipient*/) override {}
   bool can_reach(const tcp::Ip& /*ip*/) override { return true; }
+  void send_unreachable(const tcp::Tuple& /*tuple*/, uint32_t seq) override { unreachable.push_back(seq); }
   void announce() override {}
   void answer(const tcp::Neighbour& /*neighbour*/) override {}
   uint64_t random() override { return 1; }
@@ -48,11 +52,12 @@ struct Successor : testing::Test, tcp::Kernel, AddressEnvironment {
                   .acknowledged = output,
                   .marked = output,
                   .status = tcp::Status{.phase = tcp::Phase::kOpen, .was_open = true},
-                  .input_note = 1,
+                  .input_note = told,
                   .handshake = tcp::Handshake{{tcp::Ip::parse("10.0.0.1").value(), id, 9000}}});
     }
     ASSERT_TRUE(inherited.connections.apply(writer.finish()));
     record.spec.streams = StreamKind::kPaced;
+    record.spec.port = port;
     stream.emplace(*this, record, inherited);
     stream->use(service.emplace(*this, *stream, inherited.connections, 1460, now));
     if (follows_outage) stream->begin_probing();
@@ -77,6 +82,9 @@ struct Successor : testing::Test, tcp::Kernel, AddressEnvironment {
   }
 
   Time now{1h};
+  uint16_t port = 9000;
+  uint64_t told = 1;  // the guest knows that they are open
+  std::vector<uint32_t> unreachable;
   Record record;
   Stream inherited;
   std::map<ConnectionId, tcp::Gate> gates;
@@ -112,6 +120,41 @@ TEST_F(Successor, WaitsForAFinThatIsResentLate) {
   bring(1, 0, true);
   run_for(20ms);
   EXPECT_FALSE(stream->is_probing());
+}
+
+TEST_F(Successor, HastensAndNamesOnlyAPeerThatHoldsTheGuest) {
+  inherit(0, true, 2);
+  answer_probe(1, 0);
+  answer_probe(2, 100);
+  run_for(900ms);
+  EXPECT_TRUE(unreachable.empty());
+  run_for(130ms);
+  EXPECT_EQ(unreachable, std::vector{gates.at(2).ack_limit});
+  EXPECT_NE(stream->why_waiting().value().find("10.0.0.1:2,"), std::string::npos);
+}
+
+TEST_F(Successor, OpenBug5901APeerThatIgnoresIcmpHoldsTheGuest) {
+  inherit(0, true);
+  answer_probe(1, 100);
+  run_for(10s);
+  sim::expect_broken(!stream->is_probing(), "no client stops the others after an outage");
+}
+
+TEST_F(Successor, ResetsAClientWhosePortClosedBeforeTheGuestHeardOfIt) {
+  told = 0;
+  port = 9001;
+  inherit(0, false);
+  run_for(20ms);
+  EXPECT_EQ(stream->input_end(), 0);
+  EXPECT_EQ(service->count_open(), 0);
+}
+
+TEST_F(Successor, PassesABacklogWithoutASample) {
+  inherit(0, false);
+  answer_probe(1, 0);
+  bring(1, 10'000, false);
+  run_for(20ms);
+  EXPECT_GT(stream->input_end(), 10'000);
 }
 
 TEST_F(Successor, WaitsForAFinBehindWhatIsResent) {

@@ -46,11 +46,24 @@ TEST(Cookie, IsSipHash) {
   EXPECT_EQ(sip_hash(&key, words, 0x13121110), 0xbed65cf21aa2ee98);
 }
 
-TEST(KeptSegment, GoesOnlyToWhoKnowsTheNextNumberAndWhileItCannotHaveWrapped) {
-  EXPECT_TRUE(may_give_back(5, 0, -5));
-  EXPECT_FALSE(may_give_back(5, 0, 5));
-  EXPECT_FALSE(may_give_back(5 + kWindowBytes + 2, 0, 5));
-  EXPECT_FALSE(may_give_back(5, kLongestKeptNs + 1, 0));
+TEST_F(GateTest, AMutedSocketTakesDataAndSaysNothing) {
+  gate = {.ack_limit = 100, .first_unacked = 7, .is_open = 1, .sent_end = 7, .is_muted = 1};
+  EXPECT_EQ(arrive({100, 500, 10, 9000, kAck}), kPass);
+  EXPECT_EQ(header.ack, 6);
+  EXPECT_EQ(arrive({100, 1U << 30, 10, 9000, kAck}), kSwallow);
+  EXPECT_EQ(leave({6, 110, 0, 9000, kAck}), kSwallow);
+  EXPECT_EQ(gate.kernel_ack, 110);
+  EXPECT_FALSE(gate.is_heard);
+}
+
+// Its number might hide that the peer has had more than the checkpoint (T5).
+TEST_F(GateTest, ALateCopyIsNoAnswerToAProbe) {
+  gate = {.ack_limit = 100, .first_unacked = 7, .inherited_end = 7, .is_open = 1, .is_inherited = 1};
+  EXPECT_EQ(arrive({100, 7, 10, 9000, kAck + int{kLateCopy}}), kPass);
+  EXPECT_EQ(header.flags, kAck);
+  EXPECT_FALSE(gate.is_heard);
+  EXPECT_EQ(arrive({110, 8, 10, 9000, kAck + int{kLateCopy}}), kSwallowAndTell);
+  EXPECT_TRUE(gate.peer_is_ahead);
 }
 
 TEST_F(GateTest, TakesUrgentDataAsOrdinary) {

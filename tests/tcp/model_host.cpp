@@ -14,7 +14,12 @@ ModelHost::ModelHost(const TestCheckpoint& checkpoint, ModelKernel::Wire wire, u
 }
 
 void ModelHost::receive(Packet packet) {
-  if (is_started_) kernel_.receive(std::move(packet));
+  if (is_listening_ || is_started_) kernel_.receive(std::move(packet));
+}
+
+void ModelHost::listen() {
+  is_listening_ = true;
+  service_->listen(now_);
 }
 
 void ModelHost::ask() {

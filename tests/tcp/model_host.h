@@ -15,6 +15,7 @@ class ModelHost {
   ModelKernel& kernel() { return kernel_; }
 
   // Its process. The Service ticks only when it was called, or has asked to.
+  void listen();
   void run();
   std::optional<TestEntry> close_epoch_if_wanted();
   void release_epoch(Time lease);  // the first starts the Service
@@ -32,6 +33,7 @@ class ModelHost {
   Time due_{};
   Time lease_ = Time::min();
   bool has_closed_epoch_ = false;
+  bool is_listening_ = false;
   bool is_started_ = false;
 };
 

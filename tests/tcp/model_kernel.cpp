@@ -20,11 +20,16 @@ class ModelKernel::ModelSocket final : public Socket {
         tuple_(handshake.tuple),
         gate_(gate) {
     CCR_CHECK(kernel_.sockets_.emplace(tuple_, this).second);
-    tcp.repair(gate, kernel_.now_);
+    tcp.repair(gate);
   }
   ~ModelSocket() override { kernel_.sockets_.erase(tuple_); }
 
   Gate& gate() override { return gate_; }
+  int begin() override {
+    if (has_failed()) return ECONNRESET;
+    tcp.write(Bytes(1), kernel_.now_);
+    return 0;
+  }
   uint64_t count_unacknowledged() override { return tcp.unacknowledged(); }
 
   Transfer read(std::span<uint8_t> into) override {
@@ -50,8 +55,6 @@ class ModelKernel::ModelSocket final : public Socket {
   ModelTcp tcp;
   bool has_event = false;
   bool is_full = false;
-  std::optional<Packet> last;
-  Time last_arrived{};
 
  private:
   void leave(Packet packet) {
@@ -78,22 +81,29 @@ void ModelKernel::send(const Segment& segment, Recipient /*recipient*/) {
   wire_.send({segment, Bytes(segment.header.length)});
 }
 
-void ModelKernel::recall(const Tuple& tuple, uint32_t expected) { wire_.recall(tuple, expected); }
-
 void ModelKernel::keep(const Packet& packet) {
+  for (; !kept_.empty() && now_ - kept_.front().first > Duration(kLongestKeptNs); kept_.pop_front())
+    given_ -= given_ > 0;
+  const Header& header = packet.segment.header;
   const auto found = sockets_.find(packet.segment.tuple);
-  if (found == sockets_.end() || !is_worth_keeping(&found->second->gate(), &packet.segment.header)) return;
-  found->second->last = packet;
-  found->second->last_arrived = now_;
+  if (found != sockets_.end() ? is_worth_keeping(&found->second->gate(), &header)
+                              : is_stray_worth_keeping(&header, 0))
+    kept_.emplace_back(now_, packet);
 }
 
-std::optional<Packet> ModelKernel::give_back(const Tuple& tuple, uint32_t expected) const {
-  const auto found = sockets_.find(tuple);
-  if (found == sockets_.end() || !found->second->last) return std::nullopt;
-  const ModelSocket& socket = *found->second;
-  const bool is_given =
-      may_give_back(end_of(&socket.last->segment.header), (now_ - socket.last_arrived) / 1ns, expected);
-  return is_given ? socket.last : std::nullopt;
+std::vector<Packet> ModelKernel::give_back(uint64_t asker) {
+  if (std::exchange(asker_, asker) != asker) given_ = 0;
+  std::vector<Packet> packets;
+  for (; given_ < kept_.size(); ++given_) {
+    auto [arrived, packet] = kept_[given_];
+    Header& header = packet.segment.header;
+    const auto found = sockets_.find(packet.segment.tuple);
+    const bool is_wanted = found != sockets_.end() ? is_worth_keeping(&found->second->gate(), &header)
+                                                   : (header.flags & kSyn) != 0;
+    header.flags |= kLateCopy;
+    if (is_wanted && now_ - arrived <= Duration(kLongestKeptNs)) packets.push_back(std::move(packet));
+  }
+  return packets;
 }
 
 void ModelKernel::receive(Packet packet) {

@@ -2,6 +2,7 @@
 // that has its Service is frozen.
 #pragma once
 
+#include <deque>
 #include <random>
 
 #include "protocol/tcp/service.h"
@@ -14,14 +15,13 @@ class ModelKernel final : public Kernel {
   struct Wire {
     std::function<void(Packet)> send;
     std::function<void()> claim;
-    std::function<void(const Tuple&, uint32_t expected)> recall{};
-    std::function<bool()> has_keeper{};
+    std::function<void()> recall{};
   };
   ModelKernel(Wire wire, uint64_t seed, const Time& now) : wire_(std::move(wire)), random_(seed), now_(now) {}
 
-  void receive(Packet packet);      // only once the Service has started
-  void keep(const Packet& packet);  // all that it does with one once its process has died
-  std::optional<Packet> give_back(const Tuple& tuple, uint32_t expected) const;
+  void receive(Packet packet);                    // only once the Service listens
+  void keep(const Packet& packet);                // all that it does with one once its process has died
+  std::vector<Packet> give_back(uint64_t asker);  // each once
   void tick();
   Time due() const;
   void close_sockets();         // as it does for a process that has died
@@ -38,8 +38,9 @@ class ModelKernel final : public Kernel {
   bool can_reach(const Ip& ip) override { return ip.is_v4(); }
   void announce() override { wire_.claim(); }
   void answer(const Neighbour& /*neighbour*/) override { wire_.claim(); }
-  bool can_recall() override { return wire_.has_keeper && wire_.has_keeper(); }
-  void recall(const Tuple& tuple, uint32_t expected) override;
+  void recall() override {
+    if (wire_.recall) wire_.recall();
+  }
   uint64_t random() override;
 
   Wire wire_;
@@ -47,6 +48,9 @@ class ModelKernel final : public Kernel {
   const Time& now_;
   std::map<Tuple, ModelSocket*> sockets_;
   std::vector<Segment> captures_;
+  std::deque<std::pair<Time, Packet>> kept_;
+  uint64_t asker_ = 0;
+  size_t given_ = 0;  // of those
 };
 
 }  // namespace ccr::protocol::tcp

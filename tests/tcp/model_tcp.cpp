@@ -26,14 +26,13 @@ void ModelTcp::connect(Time now) {
   resend_at_ = now + timeout_;
 }
 
-void ModelTcp::repair(const Gate& gate, Time now) {
+void ModelTcp::repair(const Gate& gate) {
   CCR_CHECK(own_first_ == gate.first_unacked - 2);
   state_ = State::kEstablished;
   peer_first_ = gate.ack_limit - 1;
   peer_scale_ = gate.peer_scale;
   traits_.scale = gate.own_scale;
   peer_edge_ = 1;
-  write(Bytes(1), now);
 }
 
 uint32_t ModelTcp::window() const {

@@ -27,7 +27,7 @@ class ModelTcp {
 
   ModelTcp(const Tuple& tuple, uint32_t own_first, const Traits& traits, Emit emit);  // it listens
   void connect(Time now);
-  void repair(const Gate& gate, Time now);  // as Kernel::open_socket says
+  void repair(const Gate& gate);  // as Kernel::open_socket says
 
   void receive(const Packet& packet, Time now);
   void tick(Time now);

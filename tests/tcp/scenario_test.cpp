@@ -94,8 +94,8 @@ TEST_F(Scenario, AfterAnOutageItLearnsWhichPeersHaveEnded) {
   world.run_for(5s + 2ms);
   EXPECT_EQ(world.service().unanswered().size(), 2);
   ASSERT_TRUE(world.run_until([&] { return world.service().unanswered().empty(); }, 200ms));
-  EXPECT_EQ(world.service().count_unsettled(), 1) << "the leaver has answered, but its timer has backed off";
-  ASSERT_TRUE(world.run_until([&] { return world.service().count_unsettled() == 0; }, 3s));
+  EXPECT_EQ(world.service().unsettled().size(), 1) << "the leaver has answered, but its timer has backed off";
+  ASSERT_TRUE(world.run_until([&] { return world.service().unsettled().empty(); }, 3s));
   EXPECT_TRUE(world.service().find(1)->has_input_ended());
   EXPECT_FALSE(world.service().find(2)->has_input_ended());
 }
@@ -174,18 +174,26 @@ TEST_F(Scenario, APeerThatHasTimedOutInATakeoverGetsANarrowWindowOnce) {
   EXPECT_GT(world.said.back().header.window, 1000);
 }
 
-TEST_F(Scenario, SoDoesOneWithALargeFlightBeforeItsLastSegmentIsRecalled) {
+TEST_F(Scenario, ASuccessorTakesAWholeFlightBeforeItMaySpeak) {
   ModelPeer& peer = connect_and_stay(kEchoPort, 100);
   world.run_for(1s);
   world.fail_over(World::Fault::kKill, 10ms);
   peer.habits.total = 20'000;
+  peer.habits.message = 19'900;
   world.records = true;
+  world.run_for(50ms);
+  EXPECT_TRUE(world.said.empty());
+  EXPECT_EQ(world.service().find(1)->consumed(), 20'000);
+  world.run_for(100ms);
+  EXPECT_EQ(peer.received, 20'000);
+}
+
+TEST_F(Scenario, AndTheSynsThatCameMeanwhile) {
+  world.run_for(1s);
+  world.fail_over(World::Fault::kKill, 10ms);
+  const ModelPeer& peer = world.connect(kEchoPort, {.total = 100});
   world.run_for(150ms);
-  std::vector<int> windows;
-  windows.reserve(world.said.size());
-  for (const Segment& segment : world.said) windows.push_back(segment.header.window);
-  EXPECT_FALSE(std::ranges::search(windows, std::array{0, 1}).empty());
-  EXPECT_GT(windows.back(), 1000);
+  EXPECT_EQ(peer.received, 100);
 }
 
 TEST_F(Scenario, ARequestCostsAFewBytesAndNoSecondCopy) {

@@ -39,11 +39,13 @@ void World::start_primary() {
     if (now_ >= primary.host->lease()) note(fail("the address was claimed without a lease"));
     transmit([this, term] { neighbour_ = term; });
   };
-  const auto has_keeper = [this] { return primaries_.size() > 1; };
   primary.host = std::make_unique<ModelHost>(
-      checkpoint, ModelKernel::Wire{send, claim, std::bind_front(&World::recall, this, term), has_keeper},
-      random_(), now_);
+      checkpoint, ModelKernel::Wire{send, claim, std::bind_front(&World::recall, this, term)}, random_(),
+      now_);
   if (term > 1) commits_from_ = std::max(commits_from_, now_ + kLease);
+  if (std::exchange(has_gone_back_, false)) return;
+  primary.host->listen();
+  if (term > 1) transmit([this, term] { neighbour_ = term; });
 }
 
 void World::fail_over(Fault fault, Duration notice) {
@@ -56,21 +58,23 @@ void World::fail_over(Fault fault, Duration notice) {
   successor_due_ = now_ + notice;
 }
 
-void World::recall(uint64_t asker, const Tuple& tuple, uint32_t expected) {
+void World::recall(uint64_t asker) {
   for (const Primary& keeper : primaries_) {
-    const std::optional<Packet> last = keeper.host->kernel().give_back(tuple, expected);
-    if (!last || keeper.term == asker || now_ >= keeper.keeps_until) continue;
-    transmit([this, asker, last] {
-      for (Primary& primary : primaries_) {
-        if (primary.term == asker && now_ < primary.ends) primary.host->receive(*last);
-      }
-    });
+    if (keeper.term == asker || now_ >= keeper.keeps_until) continue;
+    for (const Packet& packet : keeper.host->kernel().give_back(asker)) {
+      transmit([this, asker, packet] {
+        for (Primary& primary : primaries_) {
+          if (primary.term == asker && now_ < primary.ends) primary.host->receive(packet);
+        }
+      });
+    }
   }
 }
 
 void World::restore(const TestCheckpoint& backup) {
   CCR_CHECK(unreleased_.empty());
   checkpoint = backup;
+  has_gone_back_ = true;
   observer_.go_back_to(backup.table);
 }
 

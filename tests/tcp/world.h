@@ -91,7 +91,7 @@ class World {
   void step(Primary& primary);
   void step(ModelPeer& peer);
   void commit(Primary& primary);
-  void recall(uint64_t asker, const Tuple& tuple, uint32_t expected);
+  void recall(uint64_t asker);
   void transmit(std::function<void()> arrive);
   void send_to_address(const Packet& packet);
   void receive_at_peer(const Packet& packet);
@@ -103,7 +103,8 @@ class World {
   Time now_ = Time(1h);
   std::multimap<Time, std::function<void()>> in_flight_;
   std::list<Primary> primaries_;
-  uint64_t term_ = 0;  // the log takes no other's entries
+  uint64_t term_ = 0;
+  bool has_gone_back_ = false;  // the log takes no other's entries
   Time successor_due_ = Time::max();
   Time commits_from_{};
   bool is_asleep_ = false;

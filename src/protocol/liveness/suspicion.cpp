@@ -225,6 +225,8 @@ Time Suspicion::tick(Time now) {
     next_question_ = now + (probing_ || gap < kAskWitnessAfter ? kQuestionInterval : usual);
     if (probing_) ask(context_.record().primary);
     if (consults) ask(*witness);
+    const bool may_catch = context_.self.role == Role::kStandby && context_.record().spec.has_address();
+    if (consults && may_catch && !context_.keeper.read_since(heard_ + ask_after())) context_.keeper.refresh();
   }
   return std::min(next_question_, next_knock);
 }
@@ -250,6 +252,15 @@ std::string Suspicion::verdict(Time now) const {
   const bool outweighs_strain = confirmed && witness_agreed_ && now - heard_ >= kTakeOverSenderAfter;
   if (!outweighs_strain && (is_excused ? now - heard_ - kStrainFor : silence(now)) < patience) return "";
   return fmt::format("primary {} was silent for {} ms", record.primary.host, (now - spoke_) / 1ms);
+}
+
+// A primary that rests lets its lease lapse, and so could not tell that it must claim its address again. One
+// that has halted has no lease to claim it with.
+bool Suspicion::expects_takeover(Time now) const {
+  if (!context_.record().halted.empty() || !context_.keeper.read_since(heard_ + ask_after())) return false;
+  const bool is_silent = hears_nothing() && !stuck_ && !still_sends_ && !was_resting_;
+  return is_silent && witness_agreed_ && silence(now) >= std::min(knocker_.patience(), kAskWitnessAfter) &&
+         now - heard_ < kOutageAfter;
 }
 
 bool Suspicion::hears_primary(PeerId asker, const Ask& ask, bool is_whole, Time now) const {

@@ -31,7 +31,8 @@ class Suspicion {
   void end_rest(Lane lane = Lane::kControl);               // and tells the primary on that lane
   bool rests() const { return rests_until_.has_value(); }
 
-  std::string verdict(Time now) const;  // why the primary counts as failed, or empty
+  std::string verdict(Time now) const;    // why the primary counts as failed, or empty
+  bool expects_takeover(Time now) const;  // of a silent primary, soon (T8)
   bool hears_primary(PeerId asker, const Ask& ask, bool is_whole, Time now) const;
   Precedence& precedence() { return precedence_; }  // of a witness
   bool is_gone() const { return gone_; }
@@ -74,7 +75,8 @@ class Suspicion {
   std::optional<uint64_t> packets_;  // when last counted in this silence
   bool still_sends_ = false;         // the primary's machine, in this silence
   bool stuck_ = false;
-  bool probing_ = false;  // a link from the primary closed, and redialing will show whether it is gone
+  bool was_resting_ = false;  // by its last heartbeat
+  bool probing_ = false;      // a link from the primary closed, and redialing will show whether it is gone
   std::optional<Time> probed_since_;  // in this silence. A large process takes long to die.
   bool gone_ = false;
   bool yielded_ = false;

@@ -5,6 +5,7 @@ namespace ccr::protocol {
 
 void Suspicion::follow_rest(const Heartbeat& heartbeat, Time now) {
   rests_until_.reset();
+  was_resting_ = heartbeat.rests;
   if (!heartbeat.rests) return;
   rests_until_ = now + kRestInterval + kRestInterval / 9;
   const Record& record = context_.record();

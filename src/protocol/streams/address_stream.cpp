@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kLookForDeadInterval = 3s;
 constexpr Duration kTimeToTellEnds = 2s;
 constexpr Duration kLongestResendTimer = 125s;  // Linux backs off to two minutes, and others to one
+constexpr Duration kHastenAfter = 1s;           // by then only a peer that has backed off is left
+constexpr Duration kHastenInterval = 50ms;
 constexpr Duration kTimeToSendBacklog = 500ms;  // a window's worth, in rounds that each wait to be parked
 
 bool has_left(const tcp::Connection& socket) { return socket.has_input_ended() || is_over(socket.phase()); }
@@ -62,7 +64,12 @@ void AddressStream::on_ready(tcp::Connection& socket) {
 
 Time AddressStream::serve(Time now) {
   now_ = now;
-  if (!began_) return Time::max();
+  if (std::exchange(ports_version_, record_.version) != record_.version)
+    service_->set_ports(record_.spec.ports());
+  if (!began_) {
+    if (may_listen()) serve_line();
+    return has_work() ? now : Time::max();
+  }
   if (group_.follow_answers(now)) {
     for (const ConnectionId id : awaiting_answer_) {
       if (Client* client = find(id)) {
@@ -97,10 +104,18 @@ void AddressStream::serve(Client& client) {
   if (stage_ != Stage::kServing && !has_left(client.socket)) return;
   Connection& connection = client.connection;
   tcp::Connection& socket = client.socket;
+  if (!began_) {  // credit and endings are known only once the inherited output has been delivered
+    if (client.is_announced && !group_.is_paced()) read(client);
+    return;
+  }
   if (!socket.was_open()) {
     if (!is_over(socket.phase())) return;
     connection.fail_dial(socket.error());
     return remove(client);
+  }
+  if (!client.is_announced && has_lost_its_port(socket)) {
+    socket.abort(ECONNRESET);
+    return close(socket);
   }
   if (!std::exchange(client.is_announced, true)) announce(client);
   follow_output(client);
@@ -110,6 +125,11 @@ void AddressStream::serve(Client& client) {
   if (connection.holds_input() || !socket.is_at_end()) return;
   connection.end_input();
   if (is_over(socket.phase())) remove(client);
+}
+
+// The guest would take it for a client of its first port.
+bool AddressStream::has_lost_its_port(const tcp::Connection& socket) const {
+  return !is_outbound(socket.id()) && std::ranges::count(record_.spec.ports(), socket.tuple().own_port) == 0;
 }
 
 void AddressStream::announce(Client& client) {
@@ -195,10 +215,14 @@ void AddressStream::end_unanswered() {
 // What a peer has yet to resend may end with a FIN, and nothing tells that before its own timer has run out.
 // More may then wait behind what it had sent.
 bool AddressStream::awaits_resent_input() {
-  if (const size_t unsettled = service_->count_unsettled(); unsettled > 0) {
+  if (const std::vector<tcp::Connection*> unsettled = service_->unsettled(); !unsettled.empty()) {
     const Duration waited = now_ - probing_.first_heard.value_or(now_);
+    if (waited >= kHastenAfter && now_ >= probing_.next_hastening) {
+      probing_.next_hastening = now_ + kHastenInterval;
+      for (tcp::Connection* socket : unsettled) socket->hasten();
+    }
     if (waited > kRetireSilentAfter && !std::exchange(probing_.has_warned, true))
-      environment_.warn(fmt::format("the guest waits until {} clients have resent their input", unsettled));
+      environment_.warn(why_waiting().value_or(""));
     if (waited < kLongestResendTimer) return true;
   }
   if (!probing_.settled) probing_.settled = now_;
@@ -206,6 +230,16 @@ bool AddressStream::awaits_resent_input() {
     return one.second.socket.may_read() && !has_left(one.second.socket);
   };
   return now_ - *probing_.settled < kTimeToSendBacklog && std::ranges::any_of(clients_, is_sending);
+}
+
+std::optional<std::string> AddressStream::why_waiting() {
+  if (!began_ || !is_probing()) return std::nullopt;
+  const std::vector<tcp::Connection*> unsettled = service_->unsettled();
+  if (unsettled.empty()) return std::nullopt;
+  const tcp::Tuple& first = (*std::ranges::min_element(unsettled, {}, &tcp::Connection::id))->tuple();
+  return fmt::format("after an outage its guest waits for the client at {}{}, which may have left",
+                     first.peer.text(first.peer_port),
+                     unsettled.size() > 1 ? fmt::format(" and {} more", unsettled.size() - 1) : "");
 }
 
 void AddressStream::probe() {

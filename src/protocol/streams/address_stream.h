@@ -38,9 +38,12 @@ class AddressStream final : public InputStream, public tcp::Listener {
   void use(tcp::Service& service);  // made from that stream's table, with this as its listener
 
   // For its owner.
+  // Only an outage can hide a checkpoint that has gone back, which no peer's input may meet (T5).
+  bool may_listen() const { return stage_ == Stage::kServing; }
   bool may_start() const { return began_.has_value(); }  // the Service: all that was inherited is released
   Time serve(Time now);                                  // after the Service's tick. Returns when it is due
-  bool has_work() const { return may_start() && !line_.empty() && has_room(); }
+  bool has_work() const { return (may_start() || may_listen()) && !line_.empty() && has_room(); }
+  std::optional<std::string> why_waiting();  // after an outage
   uint64_t unsent_bytes() const { return total_unsent_; }
   uint64_t count_disconnected() const { return disconnected_; }
   void on_resolved(ConnectionId dial, const Result<Peer>& peer);
@@ -107,6 +110,7 @@ class AddressStream final : public InputStream, public tcp::Listener {
   void line_up(Client& client);
   void serve_line();
   void serve(Client& client);
+  bool has_lost_its_port(const tcp::Connection& socket) const;
   void announce(Client& client);
   void follow_output(Client& client);
   void read(Client& client);
@@ -121,6 +125,7 @@ class AddressStream final : public InputStream, public tcp::Listener {
   AddressEnvironment& environment_;
   const Record& record_;
   tcp::Service* service_ = nullptr;
+  uint64_t ports_version_ = 0;  // of the record, when the Service got its ports
   ConnectionGroup group_{*this};
   std::unordered_map<ConnectionId, Client> clients_;
   std::vector<ConnectionId> line_;  // these three may name clients that are gone
@@ -139,6 +144,7 @@ class AddressStream final : public InputStream, public tcp::Listener {
     size_t unanswered = 0;            // at its beginning
     std::optional<Time> first_heard;  // from any peer, which shows that the others can be reached
     std::optional<Time> settled;
+    Time next_hastening{};
     bool has_warned = false;
   } probing_;
   Time tells_ends_until_{};

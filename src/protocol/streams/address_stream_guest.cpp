@@ -39,6 +39,7 @@ void AddressStream::inherit(tcp::Connection& socket) {
   if ((told & kToldBroken) != 0) state.output = Connection::Output::kEnded;
   Client& client = add(socket, std::move(state));
   client.is_announced = (told & kToldOpen) != 0;
+  client.connection.expect_backlog();
   line_up(client);
 }
 
@@ -48,7 +49,7 @@ void AddressStream::push(const Event& event) {
   append_event(batch_, event);
   const size_t amount = event.kind == EventKind::kCredit ? number_in(event.data) : event.data.size();
   unconsumed_.push_back({input_end(), event.connection, event.kind, static_cast<uint32_t>(amount)});
-  if (now_ - *began_ < time_to_resend_) resent_until_ = input_end();
+  if (now_ - began_.value_or(now_) < time_to_resend_) resent_until_ = input_end();
 }
 
 const StreamBuffer& AddressStream::unconsumed_input() {
@@ -108,6 +109,7 @@ void AddressStream::end_release(uint64_t input) {
 // Only now, since a dial that was closed earlier would be made again.
 void AddressStream::begin() {
   began_ = now_;
+  for (auto& [id, client] : clients_) line_up(client);
   for (const ConnectionId id : std::exchange(ended_, {})) {
     if (tcp::Connection* socket = service_->find(id)) close(*socket);
   }

@@ -73,6 +73,7 @@ class Connection {
   bool is_stalled(uint64_t unsent, Time now) const;
   bool is_too_slow(uint64_t unsent, Time now) const;  // so it must be disconnected
 
+  void expect_backlog() { ration_.expect_backlog(); }
   size_t input_room() const;  // for one read
   // Both return how many bytes passed. The rest is held. `is_whole`: that read has emptied the socket.
   size_t on_input(ByteView input, bool is_whole, uint64_t unsent, Time now);

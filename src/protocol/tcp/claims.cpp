@@ -8,6 +8,9 @@ namespace {
 constexpr int kAnnouncements = 14;  // over a second, in case some are lost
 constexpr Duration kFirstGap = 10ms;
 constexpr Duration kLongestGap = 100ms;
+// A question may be lost, and packets go the old way until their senders have heard an announcement.
+constexpr Duration kFirstRecallGap = 2ms;
+constexpr Duration kLastRecallGap = 32ms;
 constexpr size_t kMaxAskers = 256;
 
 }  // namespace
@@ -23,7 +26,22 @@ void Claims::on_asked(const Neighbour& neighbour) {
     askers_.push_back(neighbour);
 }
 
-void Claims::on_rival() { owed_ = std::max(owed_, 1); }
+void Claims::on_rival() {
+  owed_ = std::max(owed_, 1);
+  had_rival_ = true;
+}
+
+void Claims::begin_recalling() {
+  recall_gap_ = kFirstRecallGap;
+  next_recall_ = commons_.now;
+}
+
+Time Claims::tick_recalls() {
+  if (commons_.now < next_recall_) return next_recall_;
+  commons_.kernel.recall();
+  const Duration gap = std::exchange(recall_gap_, 2 * recall_gap_);
+  return next_recall_ = gap <= kLastRecallGap ? commons_.now + gap : Time::max();
+}
 
 Time Claims::tick() {
   const Time now = commons_.now;
@@ -37,6 +55,7 @@ Time Claims::tick() {
   if (owed_ == 0 && !is_contested_) return Time::max();
   if (now < next_) return next_;
   commons_.kernel.announce();
+  if (std::exchange(had_rival_, false)) begin_recalling();
   owed_ = std::max(owed_ - 1, 0);
   return next_ = now + std::exchange(gap_, std::min(2 * gap_, kLongestGap));
 }

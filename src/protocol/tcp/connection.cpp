@@ -223,7 +223,8 @@ void Connection::set_output_note(uint64_t note) {
 
 void Connection::abort(int error) {
   if (is_over(phase())) return;
-  if (socket_ && unsent() > 0) socket_->write(output_.view(sent_, output_.end()));  // its last words
+  if (socket_ && unsent() > 0 && peer_ == Peer::kHeard)
+    socket_->write(output_.view(sent_, output_.end()));  // its last words
   status_.error = error;
   set_phase(Phase::kReset);
 }
@@ -231,7 +232,7 @@ void Connection::abort(int error) {
 void Connection::flush() {
   if (!socket_) return;
   if (!is_over(phase())) begin_finishing();
-  if (unsent() > 0) {
+  if (unsent() > 0 && peer_ == Peer::kHeard) {
     const auto [count, error] = socket_->write(output_.view(sent_, output_.end()));
     if (error != 0 && error != EAGAIN) return fail(error);
     if (count > 0 && (is_socket_full_ || sent_ / kTakenStep != (sent_ + count) / kTakenStep))

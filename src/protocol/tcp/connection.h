@@ -88,6 +88,10 @@ class Connection {
   uint64_t taken() const { return sent_; }  // by the socket. A successor's count may start lower
   uint64_t unsent() const { return output_.end() - sent_; }
 
+  // For a peer that has input to resend, and may have backed off for minutes. One with IP_RECVERR sees an
+  // error.
+  void hasten();
+
   // It goes into the next commit, and the peer is reset after its release. It also fails a dial.
   void abort(int error);  // close() must still follow
 
@@ -156,11 +160,11 @@ class Connection {
   void take_options(const Segment& syn);
   bool on_segment(const Segment& segment);  // false if it calls for a reset
   void open_socket();
+  void listen();
+  void begin_speaking();
   void set_limits();
   void narrow_window_after_timeout(uint32_t newly_acknowledged);
-  void narrow_window_before_recall(uint32_t missing);
   Time follow_window();
-  Time recall_input();
   void begin_calling(bool is_urgent);
   void begin_finishing();
   void call_peer();
@@ -185,8 +189,9 @@ class Connection {
   Status status_;
   std::string destination_;
   std::unique_ptr<Socket> socket_;
-  Gate* gate_ = nullptr;  // the socket's
-  uint8_t lines_ = 0;     // a bit for each that it is in
+  Gate* gate_ = nullptr;     // the socket's
+  bool has_spoken_ = false;  // through that socket
+  uint8_t lines_ = 0;        // a bit for each that it is in
 
   ByteRun input_;  // from what is consumed to what the socket has given
   uint64_t read_ = 0;
@@ -195,10 +200,7 @@ class Connection {
   Time input_waits_since_ = Time::max();
   bool wants_parking_ = false;
   bool awaits_resent_input_ = false;  // the first since a takeover
-  int recalls_ = 0;
-  bool has_recalled_ = false;
-  Time next_recall_ = Time::max();
-  Time narrow_until_ = Time::max();  // while the window is kept narrow
+  Time narrow_until_ = Time::max();   // while the window is kept narrow
 
   ByteRun output_;        // from what the peer is known to have
   uint64_t written_ = 0;  // by the application. A successor's may lag the output that it has inherited

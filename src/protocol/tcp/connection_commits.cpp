@@ -81,13 +81,14 @@ void Connection::act_on_release() {
     if (owns_tuple_) say_goodbye();
     socket_.reset();
     gate_ = nullptr;
-  } else if (socket_) {
+  } else if (socket_ && has_spoken_) {
     set_limits();
     line_up(Commons::kToFlush);
   } else if (released_.phase == Phase::kDialling) {
     if (phase() == Phase::kDialling && calls_ == 0) begin_calling(false);
   } else if (released_.phase >= Phase::kHalfOpen && !is_over(phase())) {
-    open_socket();
+    if (!socket_) open_socket();
+    if (socket_) begin_speaking();
   }
 }
 

@@ -17,11 +17,7 @@ constexpr int kCallsOfGoodbye = 6;
 constexpr int kCallsOfHandshake = 12;  // 12 s
 constexpr int kCallsOfOpen = 36;       // a minute
 
-constexpr int kRecalls = 4;
-constexpr Duration kFirstRecallGap = 5ms;
-
 constexpr uint32_t kNarrowWindow = 1 << kOwnScale;
-constexpr uint32_t kSegmentsOfLargeFlight = 4;
 constexpr Duration kLongestNarrow = 50ms;
 
 constexpr uint16_t kDefaultMss = 536;
@@ -52,7 +48,7 @@ bool Connection::on_segment(const Segment& segment) {
       take_options(segment);
       set_phase(Phase::kOpen);
     }
-  } else if (socket_ && !is_over(phase()) && (header.flags & (kSyn | kRst)) == kSyn) {
+  } else if (socket_ && has_spoken_ && !is_over(phase()) && (header.flags & (kSyn | kRst)) == kSyn) {
     // A peer that has started anew answers the acknowledgement with a reset (RFC 5961, 4.2).
     phase() == Phase::kHalfOpen&& header.seq == handshake_.peer_first ? send_syn() : send_ack();
   }
@@ -60,21 +56,14 @@ bool Connection::on_segment(const Segment& segment) {
 }
 
 void Connection::open_socket() {
-  const bool is_inherited = peer_ == Peer::kUnheardSinceTakeover;
-  const bool may_have_finished = is_inherited && ending() != Ending::kNone;
   const uint32_t first = seq_at(output_.begin());
-  const uint32_t inherited_end = is_inherited ? seq_at(output_.end()) + may_have_finished : first;
   const uint32_t ack = released_ack();
   const Gate gate{.ack_limit = ack,
                   .edge_limit = ack_at(released_.consumed) + kWindow,
                   .first_unacked = first,
-                  .inherited_end = inherited_end,
-                  .finish_at = seq_at(output_.end()),
-                  .is_finishing = may_have_finished,
-                  .is_inherited = is_inherited,
+                  .is_inherited = peer_ == Peer::kUnheardSinceTakeover,
                   .own_scale = own_scale(),
                   .peer_scale = handshake_.peer_scale.value_or(0),
-                  .is_catching_up = inherited_end != first,
                   .kernel_ack = ack,
                   .kernel_edge = ack + (handshake_.peer_scale ? kWindow : kSynWindow),
                   .kernel_unacked = first,
@@ -87,13 +76,34 @@ void Connection::open_socket() {
   if (!socket) return abort(socket.error().code != 0 ? socket.error().code : ENOBUFS);
   socket_ = std::move(*socket);
   gate_ = &socket_->gate();
-  set_limits();
-  CCR_SHARED(gate_->is_open) = 1;
-  begin_calling(is_inherited_);
-  line_up(Commons::kToFlush);
 }
 
+void Connection::listen() {
+  if (!is_inherited_ || (phase() != Phase::kHalfOpen && phase() != Phase::kOpen)) return;
+  open_socket();
+  if (!socket_) return;
+  CCR_SHARED(gate_->is_muted) = 1;
+  std::atomic_ref(gate_->is_open).store(1);
+}
+
+// Only now has a successor all the output that it inherits.
+void Connection::begin_speaking() {
+  if (const int error = socket_->begin(); error != 0) return fail(error);
+  has_spoken_ = true;
+  const bool is_inherited = peer_ == Peer::kUnheardSinceTakeover;
+  const bool may_have_finished = is_inherited && ending() != Ending::kNone;
+  gate_->inherited_end = is_inherited ? seq_at(output_.end()) + may_have_finished : gate_->first_unacked;
+  gate_->finish_at = seq_at(output_.end());
+  gate_->is_finishing = may_have_finished;
+  gate_->is_catching_up = gate_->inherited_end != gate_->first_unacked;
+  std::atomic_ref(gate_->is_muted).store(0);
+  std::atomic_ref(gate_->is_open).store(1);
+  begin_calling(is_inherited_);
+}
+
+// A successor acknowledges nothing new before the peer's answer has shown how much is missing.
 void Connection::set_limits() {
+  if (peer_ == Peer::kUnheardSinceTakeover) return;
   const uint32_t ack = released_ack();
   if (ack != gate_->ack_limit) narrow_window_after_timeout(ack - gate_->ack_limit);
   const uint32_t edge = ack_at(released_.consumed) + kWindow;
@@ -107,21 +117,9 @@ void Connection::set_limits() {
 void Connection::narrow_window_after_timeout(uint32_t newly_acknowledged) {
   narrow_until_ = Time::max();
   if (!std::exchange(awaits_resent_input_, false) || newly_acknowledged > handshake_.mss) return;
-  if (!is_after(gate_->peer_seq, ack_at(input_.end()) + handshake_.mss)) return;
+  if (!is_after(gate_->peer_seq, CCR_SHARED(gate_->kernel_ack) + handshake_.mss)) return;
   narrow_until_ = commons_.now + kLongestNarrow;
   watch_at(narrow_until_);
-}
-
-// A recalled segment's SACK misleads BBR in the same way. Linux takes a narrower window without a new number
-// only by way of a shut one.
-void Connection::narrow_window_before_recall(uint32_t missing) {
-  if (missing <= kSegmentsOfLargeFlight * handshake_.mss) return;
-  narrow_until_ = commons_.now + kLongestNarrow;
-  watch_at(narrow_until_);
-  CCR_SHARED(gate_->edge_limit) = gate_->ack_limit;
-  send_ack();
-  set_limits();
-  send_ack();
 }
 
 Time Connection::follow_window() {
@@ -131,21 +129,6 @@ Time Connection::follow_window() {
   set_limits();
   line_up(Commons::kToFlush);
   return Time::max();
-}
-
-// T7. Nothing that a receiver may say makes a peer resend its last segment before its timer of 200 ms. Once
-// the socket has that one, its SACK shows the peer which others were lost.
-Time Connection::recall_input() {
-  if (commons_.now < next_recall_) return next_recall_;
-  next_recall_ = Time::max();
-  const uint32_t expected = ack_at(input_.end()) + has_input_ended();
-  if (!socket_ || !awaits_resent_input_ || !is_after(gate_->peer_seq, expected)) return next_recall_;
-  if (commons_.kernel.can_recall()) {
-    if (!std::exchange(has_recalled_, true)) narrow_window_before_recall(gate_->peer_seq - expected);
-    commons_.kernel.recall(tuple(), expected);
-  }
-  if (++recalls_ < kRecalls) next_recall_ = commons_.now + kFirstRecallGap * (1 << (recalls_ - 1));
-  return next_recall_;
 }
 
 void Connection::begin_finishing() {
@@ -191,14 +174,13 @@ void Connection::look_at_gate() {
   if (peer_ != Peer::kHeard && CCR_SHARED(gate_->is_heard) != 0) {
     awaits_resent_input_ = peer_ == Peer::kUnheardSinceTakeover;
     peer_ = Peer::kHeard;
-    if (awaits_resent_input_) {
-      next_recall_ = commons_.now;
-      watch_at(recall_input());
-    }
+    set_limits();
     next_call_ = Time::max();
     if (phase() == Phase::kHalfOpen) {
       ++commons_.counters.accepted;
       set_phase(Phase::kOpen);
+      if (is_inherited_)
+        on_socket_ready(true, false, true, false);  // it may have had input while it was muted
     }
     if (gate_->is_finishing != 0 && CCR_SHARED(gate_->is_finish_acked) == 0) begin_calling(true);
     line_up(Commons::kToFlush);
@@ -233,6 +215,11 @@ bool Connection::is_settled() {
   is_inherited_ = !has_input_ended() && input_.size() + handshake_.mss < kWindow &&
                   is_after(gate_->peer_seq, ack_at(input_.end()));
   return !is_inherited_;
+}
+
+void Connection::hasten() {
+  if (socket_ && peer_ == Peer::kHeard)
+    commons_.kernel.send_unreachable(tuple(), CCR_SHARED(gate_->sent_ack));
 }
 
 // The socket has said its part, which the filter held back. A reply has carried it along, if there was one.

@@ -24,17 +24,19 @@ CCR_GATE_FUNCTION void sip_rounds(__u64* v, int count) {
   }
 }
 
+CCR_GATE_FUNCTION void sip_absorb(__u64* v, __u64 block) {
+  v[3] ^= block;
+  sip_rounds(v, 2);
+  v[0] ^= block;
+}
+
 // SipHash-2-4 of 20 bytes.
 CCR_GATE_FUNCTION __u64 sip_hash(const struct CookieKey* key, const __u32* four_words, __u32 fifth) {
   __u64 v[4] = {key->words[0] ^ 0x736f6d6570736575, key->words[1] ^ 0x646f72616e646f6d,
                 key->words[0] ^ 0x6c7967656e657261, key->words[1] ^ 0x7465646279746573};
-  const __u64 blocks[3] = {(__u64)four_words[1] << 32 | four_words[0],
-                           (__u64)four_words[3] << 32 | four_words[2], (__u64)20 << 56 | fifth};
-  for (int i = 0; i < 3; ++i) {  // NOLINT(modernize-loop-convert): it is C
-    v[3] ^= blocks[i];
-    sip_rounds(v, 2);
-    v[0] ^= blocks[i];
-  }
+  sip_absorb(v, (__u64)four_words[1] << 32 | four_words[0]);
+  sip_absorb(v, (__u64)four_words[3] << 32 | four_words[2]);
+  sip_absorb(v, (__u64)20 << 56 | fifth);
   v[2] ^= 0xff;
   sip_rounds(v, 4);
   return v[0] ^ v[1] ^ v[2] ^ v[3];
@@ -44,6 +46,13 @@ CCR_GATE_FUNCTION __u64 sip_hash(const struct CookieKey* key, const __u32* four_
 CCR_GATE_FUNCTION __u32 cookie_of(const struct CookieKey* key, const __u32* peer, __u16 peer_port,
                                   __u16 own_port) {
   return sip_hash(key, peer, (__u32)peer_port << 16 | own_port) >> 33;
+}
+
+// That the machine with this MAC has a copy of the workload, and so may recall its clients' input (T7).
+CCR_GATE_FUNCTION __u32 recall_proof(const struct CookieKey* key, const __u8* mac, __u32 asker) {
+  __u32 words[4] = {};
+  __builtin_memcpy(words, mac, 6);
+  return sip_hash(key, words, asker);
 }
 
 // Its number lies behind the SYN's, so it acknowledges nothing even if that is a late copy.

@@ -12,8 +12,9 @@ namespace ccr::protocol::tcp {
 #endif
 
 enum { kFin = 0x01, kSyn = 0x02, kRst = 0x04, kAck = 0x10, kUrg = 0x20 };
+enum { kLateCopy = kUrg };  // marks a recalled segment. A peer's own use of it only delays a takeover
 enum { kMaxSackWords = 9, kStallNs = 1000000000 };
-enum { kWindowBytes = 256 * 1024, kLongestKeptNs = 2000000000 };
+enum { kWindowBytes = 256 * 1024, kLongestKeptNs = 2000000000, kFarthestAck = 1 << 26 };
 enum Verdict { kPass, kPassWithoutSack, kPassAndTell, kSwallow, kSwallowAndTell };
 
 struct Header {
@@ -41,7 +42,8 @@ struct Gate {
   __u32 held_ack;
   __u64 held_since_ns;
   __u32 sack_words, sack[kMaxSackWords];  // the options that were taken from a segment, as on the wire
-  __u32 padding[2];                       // to two cache lines
+  __u32 is_muted;                         // the owner's: the socket takes input, and nothing leaves
+  __u32 padding;                          // to two cache lines
 };
 
 #define CCR_GATE_FUNCTION static inline __attribute__((always_inline, unused))
@@ -85,6 +87,7 @@ CCR_GATE_FUNCTION enum Verdict pass_leaving(struct Gate* gate, struct Header* he
   gate->kernel_edge = wanted + ((__u32)header->window << (gate->own_scale & 15));
   // A full fence: either this sees the owner's new limits, or the owner sees what the socket wanted.
   __sync_lock_test_and_set(&gate->kernel_ack, wanted);
+  if (CCR_SHARED(gate->is_muted)) return kSwallow;
 
   const __u32 ack = earlier(wanted, CCR_SHARED(gate->ack_limit));
   __u32 edge = earlier(gate->kernel_edge, CCR_SHARED(gate->edge_limit));
@@ -103,22 +106,34 @@ CCR_GATE_FUNCTION enum Verdict pass_leaving(struct Gate* gate, struct Header* he
   return ack == wanted ? kPass : kPassWithoutSack;  // its blocks would report the held bytes as lost
 }
 
+// For a segment that is no answer to this owner. The socket gets its data, and learns nothing of the peer.
+CCR_GATE_FUNCTION enum Verdict pass_only_data(const struct Gate* gate, struct Header* header) {
+  if (header->ack - gate->first_unacked + kFarthestAck > 2 * kFarthestAck) return kSwallow;  // a blind guess
+  header->ack = gate->first_unacked - 1;
+  header->window = 1;
+  return kPass;
+}
+
 // For a segment of the peer's. The socket drops one that acknowledges what it has not sent itself, which
 // is an earlier owner's output or our FIN. So that number is lowered.
 CCR_GATE_FUNCTION enum Verdict pass_arriving(struct Gate* gate, struct Header* header) {
   if (!CCR_SHARED(gate->is_open) || (header->flags & kSyn) != 0) return kSwallowAndTell;
+  const int is_late_copy = (header->flags & kLateCopy) != 0;
   header->flags &= ~kUrg;  // every number must be a byte that is read
   if ((header->flags & (kAck | kRst)) != kAck) return kPass;
+  if (CCR_SHARED(gate->is_muted)) return pass_only_data(gate, header);
   const __u32 ack = header->ack;
   const __u32 sent = CCR_SHARED(gate->sent_end);
   const int acks_finish = CCR_SHARED(gate->is_finishing) && ack == gate->finish_at + 1;
   enum Verdict verdict = kPass;
   if (!gate->is_heard) {
-    if (gate->peer_is_ahead || is_after(gate->first_unacked, ack)) return kSwallow;
+    if (gate->peer_is_ahead) return kSwallow;
     if (is_after(ack, gate->inherited_end)) {
       gate->peer_is_ahead = gate->is_inherited;
       return kSwallowAndTell;
     }
+    if (is_late_copy) return pass_only_data(gate, header);
+    if (is_after(gate->first_unacked, ack)) return kSwallow;
     gate->peer_seq = end_of(header);
     CCR_SHARED(gate->is_heard) = 1;
     verdict = kPassAndTell;
@@ -139,14 +154,15 @@ CCR_GATE_FUNCTION enum Verdict pass_arriving(struct Gate* gate, struct Header* h
 
 // T7. Of a segment of the peer's: whether a successor might lack it.
 CCR_GATE_FUNCTION int is_worth_keeping(const struct Gate* gate, const struct Header* header) {
-  return (header->flags & (kSyn | kAck | kRst)) == kAck && end_of(header) != header->seq &&
+  return (header->flags & (kSyn | kAck | kRst | kLateCopy)) == kAck && end_of(header) != header->seq &&
          end_of(header) - CCR_SHARED(gate->ack_limit) - 1 <= kWindowBytes;
 }
 
-// To a successor that expects that number next, which a stranger does not know. The segment must be so young
-// that the numbers cannot have wrapped.
-CCR_GATE_FUNCTION int may_give_back(__u32 end, __u64 age_ns, __u32 expected) {
-  return end - expected - 1 <= kWindowBytes && age_ns <= kLongestKeptNs;
+// Likewise for one that has no gate. Data counts only while sockets are yet to be made.
+CCR_GATE_FUNCTION int is_stray_worth_keeping(const struct Header* header, int keeps_data) {
+  const __u8 flags = header->flags & (kSyn | kAck | kRst | kLateCopy);
+  if (flags == kSyn) return header->length == 0;
+  return keeps_data && flags == kAck && end_of(header) != header->seq;
 }
 
 #ifdef __cplusplus

@@ -38,6 +38,9 @@ class Socket {
 
   virtual ~Socket() = default;
   virtual Gate& gate() = 0;
+  // It sends the one byte before `gate.first_unacked`, so that the peer's answer brings the real window and
+  // the round trip's time. Until then it only receives, and runs no timer. Returns an errno value, or 0.
+  virtual int begin() = 0;
   virtual Transfer read(std::span<uint8_t> into) = 0;
   virtual Transfer write(ByteView bytes) = 0;
   virtual uint64_t count_unacknowledged() = 0;  // of the bytes written; a system call
@@ -48,8 +51,7 @@ class Kernel {
  public:
   virtual ~Kernel() = default;
 
-  // The socket expects `gate.ack_limit` next. It has sent the one byte before `gate.first_unacked`, which
-  // fills its window, so that the peer's answer brings the real window and the round trip's time.
+  // The socket expects `gate.ack_limit` next.
   virtual Result<std::unique_ptr<Socket>> open_socket(ConnectionId id, const Handshake& handshake,
                                                       const Gate& gate) = 0;
   // Segments to strangers must not crowd out the others, since a flood's senders may not exist.
@@ -60,10 +62,10 @@ class Kernel {
 
   virtual void announce() = 0;  // that the address is here
   virtual void answer(const Neighbour& neighbour) = 0;
-  // Asks earlier owners' machines for the last segment that they had of that connection, if it ends after
-  // `expected`. It then arrives like any other.
-  virtual bool can_recall() { return false; }  // one of them has answered
-  virtual void recall(const Tuple& /*tuple*/, uint32_t /*expected*/) {}
+  // Asks the filters of earlier owners, and this one, for the segments that no socket here has had (T7).
+  virtual void recall() {}
+  // An ICMP error about the peer's segment of that number, at which it undoes one backoff (RFC 6069).
+  virtual void send_unreachable(const Tuple& /*tuple*/, uint32_t /*seq*/) {}
   virtual uint64_t random() = 0;  // that a peer cannot guess
 };
 

@@ -72,24 +72,39 @@ void Service::reset_peers_of(const Table& former) {
   }
 }
 
+void Service::listen(Time now) {
+  CCR_CHECK(!std::exchange(is_listening_, true));
+  commons_.now = now;
+  for (const auto& [id, connection] : connections_) connection->listen();
+  claims_.begin_recalling();
+}
+
+void Service::reclaim() {
+  claims_.begin();
+  claims_.on_rival();
+}
+
 void Service::start(Time now) {
   CCR_CHECK(!std::exchange(is_started_, true));
   commons_.now = now;
   claims_.begin();
   claims_.tick();  // before any peer has cause to answer
   for (const auto& [id, connection] : connections_) act_on_release(*connection);
+  is_listening_ = true;
+  claims_.begin_recalling();
 }
 
-size_t Service::count_unsettled() {
-  return std::ranges::count_if(connections_, [](const auto& entry) { return !entry.second->is_settled(); });
+std::vector<Connection*> Service::unsettled() {
+  std::vector<Connection*> found;
+  for (const auto& [id, connection] : connections_) {
+    if (!connection->is_settled()) found.push_back(connection.get());
+  }
+  return found;
 }
 
 std::vector<Connection*> Service::unanswered() {
-  std::vector<Connection*> found;
-  for (const auto& [id, connection] : connections_) {
-    if (!connection->is_settled() && connection->peer_ != Connection::Peer::kHeard)
-      found.push_back(connection.get());
-  }
+  std::vector<Connection*> found = unsettled();
+  std::erase_if(found, [](const Connection* one) { return one->peer_ == Connection::Peer::kHeard; });
   return found;
 }
 
@@ -135,7 +150,7 @@ void Service::on_socket_ready(ConnectionId id, bool is_readable, bool is_writabl
 }
 
 void Service::on_segment(const Segment& segment, Time now) {
-  CCR_CHECK(is_started_);
+  CCR_CHECK(is_listening_);
   commons_.now = now;
   const auto found = by_tuple_.find(segment.tuple);
   Connection* connection = found == by_tuple_.end() ? nullptr : found->second;
@@ -145,7 +160,7 @@ void Service::on_segment(const Segment& segment, Time now) {
     const bool is_late_copy = connection != nullptr && connection->was_open() &&
                               connection->handshake_.peer_first == segment.header.seq;
     if (!is_late_copy) on_syn(segment);
-  } else if (connection == nullptr || !connection->on_segment(segment)) {
+  } else if (is_started_ && (connection == nullptr || !connection->on_segment(segment))) {
     strangers_.refuse(segment);
   }
 }
@@ -284,9 +299,8 @@ void Service::watch() {
   if (commons_.now < commons_.watch_due) return;
   commons_.watch_due = Time::max();
   serve_line(Commons::kToWatch, [](Connection& connection) {
-    const Time due =
-        std::min({connection.follow_input(), connection.follow_output(), connection.follow_peer(),
-                  connection.follow_window(), connection.recall_input()});
+    const Time due = std::min({connection.follow_input(), connection.follow_output(),
+                               connection.follow_peer(), connection.follow_window()});
     if (due != Time::max()) connection.watch_at(due);
   });
   commons_.watch_due = std::max(commons_.watch_due, commons_.now + kWatchInterval);
@@ -310,6 +324,7 @@ Time Service::tick(Time now) {
   serve_line(Commons::kToTell, [this](Connection& connection) { tell(connection); });
   serve_line(Commons::kToFlush, flush);
   Time due = std::min({commons_.watch_due, forget_lingerers(), is_started_ ? claims_.tick() : Time::max()});
+  due = std::min(due, claims_.tick_recalls());
   if (commit_due() > now) due = std::min(due, commit_due());
   return commons_.lines[Commons::kToTell].empty() && commons_.lines[Commons::kToFlush].empty() ? due : now;
 }

@@ -3,10 +3,11 @@
 //
 // The application, which is the primary's loop:
 //   1. makes it from the checkpoint's table, and finds its connections by inherited();
-//   2. repeats the checkpoint's output calls since the last mark that was passed;
-//   3. starts it, once an epoch of its own term is released;
-//   4. puts take_changes() into the last entry of each epoch, and reports each release;
-//   5. calls tick after each batch of other calls, and again by the time that tick returns.
+//   2. has it listen, unless the checkpoint may have gone back;
+//   3. repeats the checkpoint's output calls since the last mark that was passed;
+//   4. starts it, once an epoch of its own term is released;
+//   5. puts take_changes() into the last entry of each epoch, and reports each release;
+//   6. calls tick after each batch of other calls, and again by the time that tick returns.
 // If changes that were taken do not stay in the log, it needs a new Service.
 #pragma once
 
@@ -42,10 +43,11 @@ class Service {
   std::vector<Connection*> inherited();
   // Resets the peers of another history, as after a forced recovery. Idle ones would not find out otherwise.
   void reset_peers_of(const Table& former);
+  void listen(Time now);  // it takes input, and says nothing
   void start(Time now);
   // The inherited ones whose peers have yet to answer, or to resend what they have sent. The others show
   // whether they have ended (R7).
-  size_t count_unsettled();
+  std::vector<Connection*> unsettled();
   // The first kind of those. The others are alive, and may resend only as late as the outage was long.
   std::vector<Connection*> unanswered();
 
@@ -76,6 +78,7 @@ class Service {
                        Time now);
   void on_segment(const Segment& segment, Time now);
   void on_asked(const Neighbour& neighbour) { claims_.on_asked(neighbour); }
+  void reclaim();                          // a standby may have drawn the packets to itself, unheard
   void on_rival() { claims_.on_rival(); }  // another machine has claimed the address
 
   const Counters& counters() const { return commons_.counters; }
@@ -119,6 +122,7 @@ class Service {
   std::vector<uint16_t> ports_;
   size_t most_connections_ = kMaxConnections;
   uint64_t most_stored_bytes_ = kGiB;
+  bool is_listening_ = false;
   bool is_started_ = false;
   std::deque<Commit> commits_;
   std::deque<std::pair<Time, Connection*>> lingerers_;
