@@ -16,6 +16,7 @@ namespace ccr::edge {
 namespace {
 
 constexpr size_t kCapturesPerTurn = 256;  // so that a flood leaves the loop time for its clients
+constexpr Duration kFloodLasts = 1s;      // after the Service's last challenge
 constexpr int kDescriptorsAhead = 16000;
 constexpr uint32_t kLargestMss = 32767;  // that TCP_MAXSEG takes
 
@@ -160,6 +161,7 @@ Time Edge::tick(Time now) {
 }
 
 void Edge::take_packets() {
+  const uint64_t challenged = service_->counters().challenged;
   const auto on_claim = [this](const tcp::Neighbour& holder) {
     if (holder.ip == wire_->ip && holder.mac != wire_->device.mac) service_->on_rival();
   };
@@ -177,6 +179,8 @@ void Edge::take_packets() {
       write_pong(wire_->to_strangers.add(ping->from), wire_->ip, *ping);
     }
   });
+  if (service_->counters().challenged != challenged)
+    wire_->filter->challenge_until(loop_.woke_at() + kFloodLasts);
 }
 
 Result<std::unique_ptr<tcp::Socket>> Edge::open_socket(ConnectionId id, const tcp::Handshake& handshake,

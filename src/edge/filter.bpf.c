@@ -123,8 +123,9 @@ static __always_inline int challenge(struct __sk_buff* skb, const struct Packet*
   return failed || address_to_sender(skb, own) ? SWALLOW : bpf_redirect(skb->ifindex, 0);
 }
 
-// The owner decides on each stranger. But a SYN for which the ring has no room gets the same challenge from
-// here, so no flood can outrun it.
+// The owner decides on each stranger. But in a flood, or if the ring has no room, a SYN gets the same
+// challenge from here. That needs no neighbour's MAC, so none waits behind those for senders that do not
+// exist.
 static __always_inline int take_stray(struct __sk_buff* skb, const struct Packet* packet,
                                       const struct Tcp* tcp, struct Settings* own) {
   const struct Header header = header_of(packet, tcp);
@@ -134,7 +135,8 @@ static __always_inline int take_stray(struct __sk_buff* skb, const struct Packet
   if ((header.flags & kRst) != 0 && answers_challenge(cookie, header.seq)) *slot = cookie;
   const int is_proven = *slot == cookie;
   const int is_syn = (header.flags & (kSyn | kAck | kRst | kFin)) == kSyn && header.length == 0;
-  if (is_proven || !is_syn || has_room(0)) return capture_stranger(skb, is_proven);
+  if (is_proven || !is_syn || (has_room(0) && bpf_ktime_get_ns() >= own->flooded_until_ns))
+    return capture_stranger(skb, is_proven);
   __sync_fetch_and_add(&own->challenged, 1);
   return challenge(skb, packet, tcp, cookie, own);
 }

@@ -187,6 +187,11 @@ void Filter::set_lease(Time until) {
       std::max(until, Time()).time_since_epoch() / 1ns;
 }
 
+void Filter::challenge_until(Time until) {
+  CCR_SHARED(reinterpret_cast<Settings*>(settings_.data())->flooded_until_ns) =
+      until.time_since_epoch() / 1ns;
+}
+
 void Filter::set_cookie_key(const tcp::CookieKey& key) {
   Settings& settings = *reinterpret_cast<Settings*>(settings_.data());
   std::ranges::copy(key.words, settings.cookie_key);

@@ -34,6 +34,7 @@ class Filter {
 
   void keep_strays(bool keeps);  // data that finds no gate, for a recall
   void set_lease(Time until);
+  void challenge_until(Time until);  // each SYN whose sender is not proven
   void set_cookie_key(const tcp::CookieKey& key);
   uint64_t count_challenged() const;  // SYNs, since it got that key
   // `is_local` says that the peer is this machine, as in GateEntry.

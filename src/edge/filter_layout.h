@@ -21,7 +21,8 @@ enum { kGates = 65536, kRingBytes = 1 << 20, kCapturedBytes = 152, kProvenSlots 
 struct Settings {
   __u32 address[4];      // IPv4 is mapped into IPv6
   __u64 lease_until_ns;  // CLOCK_MONOTONIC
-  __u8 mac[8];           // the device's, in the first six
+  __u64 flooded_until_ns;
+  __u8 mac[8];  // the device's, in the first six
   __u64 cookie_key[2];
   __u64 recall_key[2];  // which only the workload's copies know
   __u64 keeps_strays;   // since its sockets are yet to be made

@@ -129,7 +129,7 @@ void Workload::run_primary(Reservation reservation, const Fd& link) {
       unsent.pop(std::max<ssize_t>(0, ::send(link.get(), unsent.data(), unsent.size(), MSG_NOSIGNAL)));
     controls().rollbacks += edge.service().take_rollbacks().size();
     controls().late_acks = edge.service().counters().late_acks;
-    controls().challenged = edge.service().counters().challenged;
+    controls().challenged = edge.counters().challenged;
     loop.run_once(std::min(due, now + 10ms));
   }
 }

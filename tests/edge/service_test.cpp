@@ -174,6 +174,24 @@ TEST_P(Served, AFloodOfSynsAndNoiseStopsNobody) {
   finish_all();
 }
 
+// The kernel holds what is sent to them while it asks for their MACs, here for good.
+TEST_P(Served, AFloodFromManyAbsentNeighboursStopsNobody) {
+  network_->run(machine_,
+                "ip ntable change name arp_cache dev eth0 retrans 60000 queue 100000; "
+                "ip ntable change name ndisc_cache dev eth0 retrans 60000 queue 100000");
+  hosts_mac = device(machine_).mac;
+  const Device own = device(Network::kClients);
+  const Fd wire = open_frame_socket(own, 0, 0).value();
+  uint16_t port = 0;
+  const auto flood = [&] {
+    for (int i = 0; i < 50; ++i)
+      send_frame(wire, own, frame_to_address(network_->address(200 + i).ip, ++port, {.flags = tcp::kSyn}));
+  };
+  ASSERT_TRUE(run_until([&] { return flood(), workload_->controls().challenged > 50'000; }));
+  const Peer& newcomer = connect(tcp::kEchoPort);
+  EXPECT_TRUE(run_until([&] { return flood(), newcomer.received() > 0; }));
+}
+
 TEST_P(Served, AFloodThatOutrunsThePrimaryLeavesRoomForNeighbours) {
   if (GetParam()) GTEST_SKIP() << "its answer to a probe looks like any announcement";
   hosts_mac = device(machine_).mac;
