@@ -18,8 +18,8 @@ def last_line(text: str) -> str:
     return text.strip().rpartition("\n")[2]
 
 
-def run(command: Command, timeout: float = 60) -> str:
-    """Returns what the command printed, or fails with its last words."""
+def run(command: Command, timeout: float = 60, all_errors: bool = False) -> str:
+    """Returns what the command printed, or fails with its last words, or with all its errors."""
     words = [str(word) for word in command]
     try:
         done = subprocess.run(words, capture_output=True, text=True, timeout=timeout, check=False)
@@ -28,7 +28,8 @@ def run(command: Command, timeout: float = 60) -> str:
     except subprocess.TimeoutExpired as error:
         raise Failure(f"no end after {timeout:g} s: {' '.join(words)}") from error
     if done.returncode != 0:
-        raise Failure(last_line(done.stderr or done.stdout) or f"exit {done.returncode}: {' '.join(words)}")
+        reason = done.stderr.strip() if all_errors else last_line(done.stderr or done.stdout)
+        raise Failure(reason or f"exit {done.returncode}: {' '.join(words)}")
     return done.stdout
 
 
