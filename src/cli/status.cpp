@@ -62,28 +62,37 @@ class Inquiry {
   }
 
   // In the time that is left, it follows the answers to the hosts that may know more.
-  Survey run(const Cluster& cluster) {
-    Survey survey;
+  Survey run(const Cluster& cluster, Reports early) {
+    // Those may be from before the records were read.
+    for (const protocol::Record& stored : chosen_) {
+      const auto found = early.find(stored.primary.address);
+      if (found != early.end() && found->second && !is_confirmed(stored, early)) early.erase(found);
+    }
+    Survey survey{std::move(early)};
+    if (!survey.reports.empty()) follow_answers(survey);
     const Time deadline = Clock::now() + kAnswerLimit + std::ssize(hosts_) * kTurnOfAHost;
     for (Duration left = kAnswerLimit;
          left > kAnswerLimit / 2 && survey.extend(cluster, hosts_, notaries_, left);
-         left = std::min<Duration>(deadline - Clock::now(), kAnswerLimit)) {
-      for (const protocol::Record& stored : chosen_) {
-        if (is_throttled(stored, survey.reports)) hosts_.merge(addresses_in(stored));
-        if (is_confirmed(stored, survey.reports)) continue;
-        look_into(stored);
-        look_into(record_in_force(stored, survey));
-      }
-      if (!is_searching_) continue;
-      const auto unlisted = unlisted_workloads(listing_, survey);
-      for (const auto& [id, copy] : unlisted) look_into(copy.record);
-      if (!unlisted.empty()) search(addresses_of(registered_));
-    }
+         left = std::min<Duration>(deadline - Clock::now(), kAnswerLimit))
+      follow_answers(survey);
     ask_past_silent_primaries(cluster, survey);
     return survey;
   }
 
  private:
+  void follow_answers(const Survey& survey) {
+    for (const protocol::Record& stored : chosen_) {
+      if (is_throttled(stored, survey.reports)) hosts_.merge(addresses_in(stored));
+      if (is_confirmed(stored, survey.reports)) continue;
+      look_into(stored);
+      look_into(record_in_force(stored, survey));
+    }
+    if (!is_searching_) return;
+    const auto unlisted = unlisted_workloads(listing_, survey);
+    for (const auto& [id, copy] : unlisted) look_into(copy.record);
+    if (!unlisted.empty()) search(addresses_of(registered_));
+  }
+
   // Only the others can tell whether etcd's record is sealed.
   void ask_past_silent_primaries(const Cluster& cluster, Survey& survey) {
     hosts_.clear();
@@ -115,6 +124,13 @@ Result<directory::Listing> chosen_records(const Cluster& cluster, const std::str
   directory::Listing listing;
   if (const auto found = CCR_TRY(cluster.directory->find(name))) listing.readable.push_back(*found);
   return listing;
+}
+
+// A large fleet's records take half a second to read, and its primaries as long to ask.
+Reports ask_early(const Cluster& cluster, std::vector<directory::HostInfo> hosts) {
+  if (hosts.size() <= kManyHosts) return {};
+  std::erase_if(hosts, [](const directory::HostInfo& host) { return host.primaries == 0; });
+  return ask_hosts(cluster, addresses_of(hosts), kAnswerLimit);
 }
 
 class StatusCommand : public QueryCommand {
@@ -187,9 +203,11 @@ Result<Overview> take_overview(const Cluster& cluster, const std::string& name, 
                                const std::string& rack) {
   Result<directory::Listing> listed_records;
   Result<std::vector<directory::HostInfo>> listed_hosts;
+  Reports early;
   in_parallel(2, name.empty() ? 2 : 1, [&](size_t part) {
     if (part == 0) listed_records = chosen_records(cluster, name);
     if (part == 1 && (name.empty() || listed_records)) listed_hosts = cluster.directory->hosts();
+    if (part == 1 && name.empty() && rack.empty() && listed_hosts) early = ask_early(cluster, *listed_hosts);
   });
   const directory::Listing listing = CCR_TRY(std::move(listed_records));
   const std::vector<directory::HostInfo> registered = CCR_TRY(std::move(listed_hosts));
@@ -219,7 +237,7 @@ Result<Overview> take_overview(const Cluster& cluster, const std::string& name, 
     if (host.unusable > 0 || (!name.empty() && !is_far_off)) inquiry.add_host(host.address);
   }
   for (const auto& [key, host] : listed) inquiry.add_host(host.address);
-  const Survey survey = inquiry.run(cluster);
+  const Survey survey = inquiry.run(cluster, std::move(early));
   const Reports& reports = survey.reports;
   if (cluster.stop.stop_requested()) return fail("interrupted");
 

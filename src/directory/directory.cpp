@@ -2,6 +2,8 @@
 // changes.
 #include "directory/directory.h"
 
+#include <future>
+
 #include "directory/etcd.h"
 #include "directory/host_lists.h"
 #include "directory/keys.h"
@@ -15,6 +17,7 @@ using protocol::Spec;
 using protocol::WorkloadId;
 
 constexpr int kMaxCreateRaces = 5;
+constexpr size_t kRecordsPerThread = 200;
 
 std::string order_of(WorkloadId id, uint64_t version) { return fmt::format("{:016x}-{:020}", id, version); }
 
@@ -101,6 +104,21 @@ Txn record_write(const Record& record, std::vector<Json> conditions) {
 
 Result<Lookup> decode_found(const KeyValue& entry, const Range& restore) {
   return Lookup{.record = CCR_TRY(decode_record(entry)), .revision = revision_of(entry, restore)};
+}
+
+// A fleet's take a third of a second on one core.
+std::vector<Result<Lookup>> decode_all(const std::vector<KeyValue>& entries, const Range& restore) {
+  std::vector<Result<Lookup>> decoded(entries.size());
+  const auto decode_from = [&](size_t first) {
+    for (size_t index = first; index < std::min(first + kRecordsPerThread, entries.size()); ++index)
+      decoded[index] = decode_found(entries[index], restore);
+  };
+  std::vector<std::future<void>> others;
+  for (size_t first = kRecordsPerThread; first < entries.size(); first += kRecordsPerThread)
+    others.push_back(std::async(decode_from, first));
+  decode_from(0);
+  for (std::future<void>& other : others) other.get();
+  return decoded;
 }
 
 Result<Lookup> decode_lookup(const TxnResult& result, WorkloadId id) {
@@ -336,9 +354,12 @@ Result<> Directory::free_other_claims(const Spec& spec) {
 
 Result<Listing> Directory::list_each() {
   const TxnResult result = CCR_TRY(read_records(*etcd_, txn::get_prefix(keys::kWorkloads)));
+  const std::vector<KeyValue>& entries = result.ranges[0].entries;
+  std::vector<Result<Lookup>> decoded = decode_all(entries, result.ranges[1]);
   Listing listing;
-  for (const KeyValue& entry : result.ranges[0].entries) {
-    if (Result<Lookup> found = decode_found(entry, result.ranges[1])) {
+  for (size_t index = 0; index < entries.size(); ++index) {
+    const KeyValue& entry = entries[index];
+    if (Result<Lookup>& found = decoded[index]) {
       listing.readable.push_back(std::move(*found));
     } else {
       listing.unreadable.push_back({entry.key.substr(keys::kWorkloads.size()), found.error().message,
