@@ -58,6 +58,13 @@ curl_slist* known_addresses(const std::string& url) {
              : curl_slist_append(nullptr, fmt::format("{}:{}", place, fmt::join(hosts, ",")).c_str());
 }
 
+// A handshake that resumes a session needs no signature. libcurl would keep each request's sessions apart.
+std::shared_ptr<void> new_tls_sessions() {
+  std::shared_ptr<void> share(curl_share_init(), curl_share_cleanup);
+  CCR_CHECK(curl_share_setopt(share.get(), CURLSHOPT_SHARE, CURL_LOCK_DATA_SSL_SESSION) == CURLSHE_OK);
+  return share;
+}
+
 int code_of(CURLcode code) {
   if (code == CURLE_COULDNT_CONNECT || code == CURLE_COULDNT_RESOLVE_HOST) return 0;
   const bool is_about_certificates = code == CURLE_PEER_FAILED_VERIFICATION ||
@@ -76,6 +83,7 @@ struct HttpSession::Transfer {
   }
 
   CURLM* multi;
+  std::shared_ptr<void> tls_sessions;
   CURL* easy = curl_easy_init();
   size_t tag;
   Time started = Clock::now();
@@ -91,6 +99,7 @@ HttpSession::HttpSession(const Config& config) : config_(config) {
   multi_ = curl_multi_init();
   CCR_CHECK(kInitialised == CURLE_OK && multi_ != nullptr);
   curl_multi_setopt(multi_, CURLMOPT_MAXCONNECTS, kMaxKeptConnections);
+  tls_sessions_ = new_tls_sessions();
 }
 
 HttpSession::~HttpSession() {
@@ -115,6 +124,8 @@ void HttpSession::post(const std::string& url, const std::string& body, size_t t
   curl_easy_setopt(easy, CURLOPT_CAPATH, nullptr);
   curl_easy_setopt(easy, CURLOPT_SSL_CTX_FUNCTION, begin_handshake);
   curl_easy_setopt(easy, CURLOPT_SSL_CTX_DATA, &transfer.handshake);
+  transfer.tls_sessions = tls_sessions_;
+  curl_easy_setopt(easy, CURLOPT_SHARE, tls_sessions_.get());
   transfer.addresses.reset(known_addresses(url));
   curl_easy_setopt(easy, CURLOPT_RESOLVE, transfer.addresses.get());
 #if CURL_AT_LEAST_VERSION(7, 87, 0)
@@ -147,6 +158,8 @@ std::optional<HttpReply> HttpSession::take_finished() {
   HttpReply reply{transfer->tag, Clock::now() - transfer->started, status, std::move(transfer->body),
                   opened > 0};
   if (const CURLcode code = message->data.result; code != CURLE_OK) {
+    // The session may be of a certificate that has expired, and been replaced.
+    if (transfer->handshake.has_begun) tls_sessions_ = new_tls_sessions();
     const bool detailed = transfer->error[0] != '\0' && code != CURLE_COULDNT_CONNECT;
     reply.status =
         tl::unexpected(Error{detailed ? transfer->error.data() : curl_easy_strerror(code), code_of(code)});

@@ -42,7 +42,8 @@ class HttpSession {
   struct Transfer;
 
   const Config& config_;
-  void* multi_;  // a CURLM
+  void* multi_;                         // a CURLM
+  std::shared_ptr<void> tls_sessions_;  // a CURLSH
   std::list<Transfer> transfers_;
 };
 

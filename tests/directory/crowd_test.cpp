@@ -194,6 +194,29 @@ TEST(EtcdHandshake, ThatOutlastsItsCallIsKeptButCarriesNoRequest) {
   EXPECT_FALSE(must(tapped->etcd().renew_lease(7)));
 }
 
+// Only a session that is resumed needs no certificate.
+TEST(EtcdHandshake, ResumesTheSessionOfAnEarlierConnection) {
+  const TestEtcd etcd(true);
+  directory::Config config = etcd.config;
+  const Folder own;
+  config.cert_file = own.path / etcd.config.cert_file.filename();
+  config.key_file = own.path / "key.pem";
+  std::filesystem::copy_file(etcd.config.cert_file, config.cert_file);
+  std::filesystem::copy_file(etcd.config.key_file, config.key_file);
+  directory::HttpSession session(config);
+  const auto is_answered = [&] {
+    session.post(config.endpoints[0] + "/v3/maintenance/status", "{}", 0);
+    std::optional<directory::HttpReply> reply;
+    EXPECT_TRUE(eventually([&] { return (reply = session.poll(Clock::now() + 10ms)).has_value(); }));
+    return reply && reply->status == 200 && reply->opened_connection;
+  };
+  ASSERT_TRUE(is_answered());
+  session.post(config.endpoints[0] + "/v3/watch", R"({"create_request": {"key": "AA=="}})",
+               1);  // it never ends
+  make_certificate(own.path);  // which etcd does not trust
+  EXPECT_TRUE(is_answered());
+}
+
 // Two rivals swap each record, and both swaps of every third are stale.
 TEST_F(EtcdCrowd, SwapsTogetherAndEachWinsOrLosesAlone) {
   std::vector<Lookup> before(kCrowd / 2);
