@@ -212,7 +212,7 @@ TEST(EtcdHandshake, ResumesTheSessionOfAnEarlierConnection) {
   };
   ASSERT_TRUE(is_answered());
   session.post(config.endpoints[0] + "/v3/watch", R"({"create_request": {"key": "AA=="}})",
-               1);  // it never ends
+               1);             // it never ends
   make_certificate(own.path);  // which etcd does not trust
   EXPECT_TRUE(is_answered());
 }
