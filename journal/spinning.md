@@ -64,3 +64,16 @@ After 256 turns the epoch ends all the same, and those that still work are passe
 
 Two runs of the first version, in a quieter minute, gave 0.82 and 0.68 for blocking, and 0.66 to 0.89 for the others, but for 1.19 when it counts and one 1.53 for polling.
 Those are from before the two changes above. Why the loop on the clock closes an epoch a second was not traced.
+
+What those changes cost, as the median in ms, old and new in turn on three cores of a machine at a load of 60:
+
+| The threads | Before | After |
+|---|--:|--:|
+| Block | 0.85, 0.90, 0.79 | 0.78, 1.35, 0.77 |
+| `pause`, and count | 0.91, 1.19, 0.94 | 1.30, 1.41, 1.33 |
+| Load | 0.77, 1.08, 1.04 | 1.12, 1.14, 1.03 |
+| Read the clock | 0.95, 0.92, 1.03 | 1.09, 1.01, 1.10 |
+| Poll | 0.90, 0.95, 1.14 | 0.81, 5.47, 0.84 |
+| `sched_yield` | 0.87, 1.04, 0.91 | 0.84, 0.78, 0.91 |
+
+A loop that counts pays most, since its samples often miss the `pause`. The one run of 5.47 was not traced. An idle loop on the clock now closes five epochs a second, against two, and keeps its core busy.
