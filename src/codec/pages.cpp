@@ -64,13 +64,24 @@ void write_columns(ByteView records, size_t stride, Bytes& out) {
   write_stream(scratch.parts.wide, Search::kFrequencies, out);
 }
 
-// Letters halve so quickly that it pays with any effort.
-void write_fields(ByteView records, size_t stride, Bytes& out) {
+// Letters halve so quickly that it pays with any effort. Names and symbols recur, so as words they take about
+// as few bytes as with Huffman codes, in a third of the time.
+void write_field_letters(ByteView letters, bool compresses, Bytes& out) {
+  if (!compresses) {
+    const size_t start = out.size();
+    write_stream(letters, Search::kWords, out);
+    if (out.size() - start <= letters.size() * 5 / 8) return;
+    out.resize(start);
+  }
+  write_stream(letters, Search::kBytes, out);
+}
+
+void write_fields(ByteView records, size_t stride, bool compresses, Bytes& out) {
   Fields<Bytes>& fields = thread_scratch().fields;
   pack_fields(simd(), records, stride, fields);
   begin_stored_stream(0, out);  // where columns have their forms
   write_stream(fields.numbers, Search::kNothing, out);
-  write_stream(fields.letters, Search::kBytes, out);
+  write_field_letters(fields.letters, compresses, out);
 }
 
 std::span<uint8_t> gather(const Batch& batch, std::span<const WholePage> pages) {
@@ -190,7 +201,7 @@ void PageWriter::write_list(std::span<const WholePage> pages, bool uses_steps, P
 void PageWriter::write_records(ByteView records, size_t stride, Packing packing, Bytes& out) {
   if (!packing.may_use_fields) return write_columns(records, stride, out);
   const size_t start = out.size();
-  write_fields(records, stride, out);
+  write_fields(records, stride, packing.compresses, out);
   const double share = share_of(out.size() - start, records.size());
   if (!packing.compresses || (stride == fields_stride_ && against_columns_.holds_for(share))) return;
   Bytes columns;
