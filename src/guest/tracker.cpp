@@ -20,7 +20,7 @@ using channel::PageRun;
 
 // A fault that follows this many open pages opens as many again, up to the limit.
 constexpr uint8_t kSequentialStreak = 2;
-constexpr uint8_t kMaxStreak = 16;
+constexpr uint8_t kMaxStreak = 32;
 // Passing over this many protected pages costs less than another system call.
 constexpr PageNumber kProtectGap = 16;
 // Each kept page adds a comparison to every pause. With their pre-images, this many fill a core's cache.
