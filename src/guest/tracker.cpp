@@ -120,7 +120,8 @@ void Tracker::open(PageNumber first) {
     ++run.count;
   // First, so that reading a page that is not mapped yet maps it writable, and the store faults no more.
   image_.unprotect(run);
-  // Linux 7.3 leaves them read-only, for one more fault each. A failure leaves them so, and no more than that.
+  // Linux 7.3 leaves them read-only, for one more fault each. A failure leaves them so, and no more than
+  // that.
   if (run.count > 1) system_call(SYS_madvise, image_.page(first), run.count * kPageSize, MADV_POPULATE_WRITE);
   for (PageNumber page = first; page < first + run.count; ++page) {
     const size_t index = touch(page);

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/hash.h"
-#include "codec/compress.h"
 
 namespace ccr::witness {
 namespace {
@@ -14,20 +13,8 @@ using codec::Change;
 
 constexpr size_t kArenaSize = 12 * kMiB;
 constexpr size_t kMostBorrowed = kGiB;
-constexpr size_t kMaxPieceSize = 128 * kKiB;
 constexpr size_t kWriteSize = 512 * kKiB;
 constexpr size_t kPrefetchDistance = 16;
-
-struct [[gnu::packed]] ChangeHeader {
-  protocol::Index index;
-  PageNumber page;
-  uint16_t size_or_count;  // a kZero has no payload, and the others have a count of 1
-  Change::Kind kind;
-
-  uint32_t count() const { return kind == Change::Kind::kZero ? size_or_count : 1; }
-  size_t payload_size() const { return kind == Change::Kind::kZero ? 0 : size_or_count; }
-  size_t record_size() const { return sizeof(ChangeHeader) + payload_size(); }
-};
 
 ChangeHeader header_at(const uint8_t* record) {
   return Reader({record, sizeof(ChangeHeader)}).fixed<ChangeHeader>();
@@ -125,7 +112,9 @@ Result<> ChangeSorter::empty_arena() {
         if (piece.size() + size > kMaxPieceSize) break;
         append(piece, {record, size});
       }
-      CCR_TRY(add_piece(stripe, piece));
+      const size_t size = piece.size();
+      piece.resize(size + kLineSize);  // for the packer
+      CCR_TRY(add_piece(stripe, ByteView(piece).first(size)));
     }
   }
   arena_used_ = 0;
@@ -141,7 +130,7 @@ Result<> ChangeSorter::add_piece(Stripe& stripe, ByteView changes) {
   };
   if (!has_spilled_) return keep(changes, Place::kPlain);
   const size_t start = staged_.size();
-  codec::compress(changes, staged_);
+  packer_.pack(changes, staged_);
   const ByteView piece = ByteView(staged_).subspan(start);
   if (!file_ && borrow(piece.size())) return keep(piece, Place::kMemory).map([&] { staged_.clear(); });
   if (!file_) file_ = CCR_TRY(DirectFile::open(folder_.path, O_RDWR | O_TMPFILE));
@@ -216,14 +205,13 @@ Result<> ChangeSorter::Cursor::load_next_piece() {
   const Piece& piece = sorter_->stripes_[stripe_].pieces[next_piece_++];
   if (piece.place != Place::kFile) {
     const ByteView kept(sorter_->in_memory_.data() + piece.offset, piece.size);
-    piece_ = Reader(
-        piece.place == Place::kPlain ? kept : CCR_TRY(codec::decompress(kept, kMaxPieceSize, expanded_)));
+    piece_ = Reader(piece.place == Place::kPlain ? kept : CCR_TRY(packer_.unpack(kept)));
     return {};
   }
   const ByteView bytes = CCR_TRY(read(piece.offset, piece.size));
   if (checksum(bytes) != piece.checksum)
     return fail("a scratch file in {} is damaged", sorter_->folder_.path.string());
-  piece_ = Reader(CCR_TRY(codec::decompress(bytes, kMaxPieceSize, expanded_)));
+  piece_ = Reader(CCR_TRY(packer_.unpack(bytes)));
   return {};
 }
 

@@ -13,6 +13,7 @@
 #include "protocol/replication/entry.h"
 #include "witness/direct_file.h"
 #include "witness/folder.h"
+#include "witness/piece_packer.h"
 
 namespace ccr::witness {
 
@@ -73,7 +74,7 @@ class ChangeSorter {
     AlignedBuffer ahead_buffer_;
     std::map<uint64_t, ByteView> ahead_;  // by offset in the file
     AlignedBuffer buffer_;
-    Bytes expanded_;
+    PiecePacker packer_;
     Reader piece_{{}};
     protocol::Index index_ = kEnd;
     codec::Change change_{};
@@ -124,6 +125,7 @@ class ChangeSorter {
   uint64_t memory_used_ = 0;
   std::optional<DirectFile> file_;
   uint64_t file_size_ = 0;
+  PiecePacker packer_;
   Bytes staged_;  // what follows the file's end
   AlignedBuffer write_buffer_;
 };

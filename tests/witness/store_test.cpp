@@ -222,5 +222,42 @@ TEST_P(LargeEpoch, IsSortedThroughScratchFiles) {
 
 INSTANTIATE_TEST_SUITE_P(WithBytesOfNoise, LargeEpoch, testing::Values(8, kPageSize));
 
+// Every sorter spills. Each line is written many times, in part or in full, and some twice in one entry.
+TEST_F(StoreTest, ALongLogOfLinesIsSortedThroughScratchFiles) {
+  store_ = create_filled(directory_, history_, {.may_merge = false}).value();
+  Moment moment = history_.at(History::kFirst);
+  Bytes image(History::kPages * kPageSize);
+  for (const auto& [page, contents] : moment.pages) std::ranges::copy(*contents, &image[page * kPageSize]);
+  std::mt19937_64 random(1);
+  std::set<PageNumber> written;
+  const auto write = [&](codec::DeltaWriter& writer) {
+    std::vector<codec::LineNumber> lines(15 * codec::kLinesPerRecord);
+    Bytes before;
+    for (codec::LineNumber& line : lines) {
+      line = random() % (History::kPages / 16) * 16 * kLinesPerPage + random() % kLinesPerPage;
+      const std::span contents = std::span(image).subspan(line * kLineSize, kLineSize);
+      append(before, contents);
+      for (uint8_t& byte : random() % 2 == 0 ? contents : contents.subspan(random() % 60, 4)) byte = random();
+      written.insert(line / kLinesPerPage);
+    }
+    for (size_t first = 0; first < lines.size(); first += codec::kLinesPerRecord)
+      writer.logged_lines({&lines[first], codec::kLinesPerRecord}, &before[first * kLineSize], image.data());
+    const PageNumber page = lines.back() / kLinesPerPage;
+    writer.check(page, codec::hash_page(&image[page * kPageSize]));
+  };
+  Ticket ticket = 0;
+  for (int left = 800; left > 0; --left) {
+    const Bytes delta =
+        encode_delta(write, History::kPages, left % 2 == 0 ? codec::Form::kFlat : codec::Form::kSplit);
+    moment.entry = protocol::Entry::after(moment.entry.position, 1, true, delta, {});
+    ticket = store_->append(moment.entry);
+  }
+  ASSERT_OK(wait_for(*store_, ticket));
+  for (const PageNumber page : written)
+    moment.pages[page] =
+        std::make_shared<Bytes>(image.begin() + page * kPageSize, image.begin() + (page + 1) * kPageSize);
+  ASSERT_OK(check_snapshot(*store_, moment));
+}
+
 }  // namespace
 }  // namespace ccr::witness
