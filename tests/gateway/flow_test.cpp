@@ -91,6 +91,14 @@ TEST_F(FlowTest, InputPassesOnlyAsFarAsItsCredit) {
   wait_until([&] { return counters.connections.get() == 0; });
 }
 
+TEST_F(FlowTest, APartOfALongRequestIsKnownForOne) {
+  const Fd client = connect();
+  primary.change([](ToyPrimary::State& state) { state.heard.clear(); });
+  send_all(client, as_bytes(std::string(kFirstInputWindow / 2, 'x') + "\n"));
+  await(kClient, "\n");
+  EXPECT_NE(heard(kClient).find("x<credit 0>"), std::string::npos);
+}
+
 TEST_F(FlowTest, TheGuestMayShutItsSideFirst) {
   const Fd client = connect();
   primary.say({EventKind::kShutdown, kClient, {}});

@@ -86,6 +86,21 @@ TEST(Requests, SoIsACrashAfterAWaitOrAHandOff) {
   }
 }
 
+// The rest of a long request comes only after this epoch's release. Now and then the tick is quicker.
+TEST(Requests, NoEpochAwaitsTheAnswerToAPart) {
+  for (int tries_left = 50;; --tries_left) {
+    ASSERT_GT(tries_left, 0);
+    ServerHost host;
+    host.play("start_ticking");
+    send_as_culprit(host, "abort_at_the_next_tick\n");
+    const uint64_t before = host.events_consumed;
+    host.give_credit(kCulprit, 0);
+    host.run_until_crash();
+    undo(host);
+    if (host.events_consumed > before) break;
+  }
+}
+
 TEST(Requests, AThreadThatSleepsAgainAndAgainHoldsNoAnswerForGood) {
   EXPECT_EQ(ServerHost().ask("answer_and_tick_for_ever\n"), "ok");
 }

@@ -112,7 +112,8 @@ void for_each_later_sender(void (*visit)(ConnectionId)) {
   for (uint64_t position = end_of_taken_input(); position < end;) {
     const std::optional<Event> event = event_at(position);
     if (!event) return;
-    if (event->kind == EventKind::kData) visit(event->connection);
+    const bool has_more = event->kind == EventKind::kCredit && number_in(event->data) == 0;
+    if (event->kind == EventKind::kData || has_more) visit(event->connection);
     position += event->encoded_size();
   }
 }

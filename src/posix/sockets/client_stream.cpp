@@ -66,6 +66,7 @@ void ClientStream::on_flow_control(const Event& event) {
   ClientStream* const stream = find_stream(event.connection);
   if (stream == nullptr) return;
   if (event.kind == EventKind::kCredit) {
+    if (number_in(event.data) == 0) return note_answered(event.connection);  // its input was only a part
     const bool was_writable = stream->is_writable();
     stream->room_ += number_in(event.data);
     if (!was_writable) stream->socket_.changed(kWritable);

@@ -123,6 +123,8 @@ size_t Connection::pass(ByteView input, uint64_t unsent, Time now) {
   push(EventKind::kData, input.first(granted));
   ration_.on_passed(granted, group_.stream_.input_end());
   holds_whole_read_ = false;
+  // The rest waits for this epoch's release, so a server with a `main` must not hold that for an answer.
+  if (group_.is_paced_ && granted < input.size()) push(EventKind::kCredit, data_of(0));
   return granted;
 }
 
