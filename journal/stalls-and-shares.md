@@ -50,3 +50,24 @@ A bystander's standby sometimes stepped aside for 8 ms, while its host took anot
 | **Ask its host** | Chosen. A host already answers [knocks](knocks.md) on a thread of its own, also in 0.5.0. |
 
 Half way to the threshold the primary knocks. If the host answers, it has neither died nor frozen, and the standby gets the 100 ms of any replica that waits for a core.
+
+## The standby's host dies in a burst
+
+A trace of each primary's wait, with seven matchers on twelve cores, found three causes:
+
+| Cause | Cost | Change |
+|---|---|---|
+| In a surge on short cores every standby had the excuse of waiting for one | 100 ms | Only one whose host answers the knock has. The others have 25 ms. |
+| All that it lacked was allowed time to cross at 4 MB/s | 15 to 50 ms | Only the first entry is, since a standby answers on receipt. |
+| Any tick of the primary's that came 2.5 ms late began the wait anew, with a larger allowance | 230 ms, for one of seven | A stall puts it off by twice its length, and ends only a wait that it explains. |
+
+A kill is no different. The kernel took 40 to 290 ms to tear that process down before it closed the sockets, so until then it looks frozen. I had blamed the stopgap logs and the fills, but a standby's loss starts no log, and the fills begin after the pause.
+
+Cells have the median and the worst server's longest wait in that burst, in ms, and in brackets the same of a burst without a fault. The machine was shared, and busier for the first column. The changes were not timed one by one.
+
+| `bench/rack --guests 7 --burst --resident 256MiB --witness-dir tmpfs` | Before | After, two runs |
+|---|---|---|
+| The standby's host is stopped | 204, 451 (43, 64) | 77, 103 (22, 28); 63, 67 (23, 26) |
+| It is killed | 257, 351 (55, 73) | 63, 118 (23, 41); 96, 133 (21, 30) |
+
+On separate machines the wait is at least 40 ms, and a threshold that has learnt their noise is up to 200. For a second after any late echo, a silent replica still has 500 ms.

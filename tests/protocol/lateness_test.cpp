@@ -39,6 +39,15 @@ TEST_F(LatenessTest, TheMarginWidensWithTheUsualWait) {
   EXPECT_EQ(lateness.threshold(), 100ms);
 }
 
+TEST_F(LatenessTest, OnlyAsLongAStallOfThePrimaryEndsAWait) {
+  const Time began = now;
+  lateness.begin(0, now);
+  lateness.on_own_stall(5ms, now += 80ms);
+  EXPECT_EQ(lateness.when_it_reaches(0ns), began + 10ms);
+  lateness.on_own_stall(80ms, now += 80ms);
+  EXPECT_EQ(lateness.when_it_reaches(0ns), Time::max());
+}
+
 TEST_F(LatenessTest, OneLongWaitCountsAsTheThreshold) {
   keep_waiting(1h);
   EXPECT_EQ(lateness.threshold(), 40ms);

@@ -31,5 +31,12 @@ TEST_P(LateStandby, UnlessItsThreadHangs) {
   EXPECT_LT(cluster.longest_wait / 1ms, 125);
 }
 
+TEST_P(LateStandby, OneWhoseHostFreezesInACrowdedSurgeIsSoonLeft) {
+  leader().contention().on_cores(true, true, primary->machine.clock());
+  standby->machine.pause();
+  world.run_for(700ms);
+  EXPECT_LT(cluster.longest_wait / 1ms, 50);
+}
+
 }  // namespace
 }  // namespace ccr::sim

@@ -33,9 +33,6 @@ void Contention::on_disks(const Log& log, Index stored, Index received, Time now
   if (now >= *disks_late_at_) disks_busy_until_ = now + kDisksBusyFor;
 }
 
-// A standby needs one turn on a core for each entry, and has as long as a sync takes to get it.
-bool Contention::may_wait_for_core(Role role) const {
-  return is_crowded_surge_ || (role == Role::kWitness && short_for_ >= kTelling);
-}
+bool Contention::may_witness_wait_for_core() const { return is_crowded_surge_ || short_for_ >= kTelling; }
 
 }  // namespace ccr::protocol

@@ -14,7 +14,8 @@ class Contention {
   // The standby holds the log through `received`, and the quicker witness through `stored`.
   void on_disks(const Log& log, Index stored, Index received, Time now);
 
-  bool may_wait_for_core(Role role) const;
+  bool may_witness_wait_for_core() const;
+  bool is_crowded_surge() const { return is_crowded_surge_; }
   bool are_disks_busy(Time now) const { return now < disks_busy_until_; }
 
  private:

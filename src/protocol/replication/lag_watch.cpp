@@ -19,20 +19,18 @@ constexpr Duration kLeastWaitIfFar = 40ms;
 // A replica that has an excuse for being late steps aside only once it has been silent for this long.
 constexpr Duration kLeastSilence = kRemindAfter + kUsualDelay + 5ms;
 
-Duration least_wait(const Followers& followers) {
+Duration least_wait(const Followers& followers, const Contention& contention) {
   const auto is_far = [](const Follower& one) {
     return one.recorded && one.gauge().round_trip() >= kFarRoundTrip;
   };
-  return std::ranges::any_of(followers, is_far) ? kLeastWaitIfFar : 0ns;
+  if (std::ranges::any_of(followers, is_far)) return kLeastWaitIfFar;
+  return contention.is_crowded_surge() ? kUsualDelay : 0ns;  // for the answer to a knock
 }
 
-// A host that answers has neither died nor frozen. A standby that is far away has other cores than the
-// primary's.
+// A standby's host that answers has neither died nor frozen.
 bool may_wait_for_core(const Contention& contention, const Follower& follower) {
-  if (follower.lateness.does_host_run()) return true;
-  const Role role = follower.member().role;
-  return contention.may_wait_for_core(role) &&
-         (role != Role::kStandby || follower.gauge().round_trip() < kFarRoundTrip);
+  return follower.member().role == Role::kStandby ? follower.lateness.does_host_run()
+                                                  : contention.may_witness_wait_for_core();
 }
 
 }  // namespace
@@ -57,7 +55,8 @@ Time LagWatch::tick(bool may_step_aside, Time now) {
       has_doubt |= one.recorded;
       const std::optional<Duration> read = one.recorded ? time_for_etcd(now) : 0ns;
       const Duration for_etcd = kLeastWaitInReads * (read.value_or(0ns) - kUsualRead);
-      next = lateness.when_it_reaches(std::max({lateness.threshold(), for_etcd, least_wait(followers_)}));
+      next = lateness.when_it_reaches(
+          std::max({lateness.threshold(), for_etcd, least_wait(followers_, contention_)}));
       next = std::max(next, silent_at);
       one.is_overdue = read && now >= next && do_others_keep_up(one, now);
       one.overdue_after = now - lateness.when_it_reaches(0ns);
@@ -103,7 +102,9 @@ void LagWatch::follow(Follower& follower, Time now) const {
                           !follower.waits_for_credit() && !follower.link_stays_short(now);
   const Index others = is_watched ? held_by_others(follower) : 0;
   if (others <= follower.held()) return follower.lateness.cancel();
-  follower.lateness.begin(log_.bytes_between(follower.held(), others), now);
+  // A standby answers the first entry that reaches it, and a witness may be writing all of them.
+  const Index awaited = follower.member().role == Role::kStandby ? follower.held() + 1 : others;
+  follower.lateness.begin(log_.bytes_between(follower.held(), awaited), now);
 }
 
 // By all those in sync. Or 0, unless they have a disk and another host among them.

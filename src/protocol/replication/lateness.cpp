@@ -38,8 +38,11 @@ void Lateness::on_stored(Time now) {
   end(now);
 }
 
+// It may have begun before it showed, so it counts twice. But a short one explains no long wait.
 void Lateness::on_own_stall(Duration stall, Time now) {
-  if (stall > threshold_ / 4) end(now);
+  if (!began_ || stall <= threshold_ / 4) return;
+  if (now - *began_ <= 2 * stall) return end(now);
+  *began_ += 2 * stall;
 }
 
 void Lateness::on_stepped_aside() {
