@@ -26,7 +26,8 @@ class PowerLoss : public StoreTest {
     std::filesystem::remove_all(directory_);
     for (int life = 0; life < lives; ++life) {
       std::vector<Crash> crashes;
-      bool has_failed = false;
+      bool has_failed = false;  // the disk's until that has ended
+      Result<> lived;
       {
         const SimulatedDisk disk(directory_, [&](const Operation& operation) {
           // Appends are most of the operations, and much alike.
@@ -37,10 +38,10 @@ class PowerLoss : public StoreTest {
           has_failed |= error != 0;
           return SimulatedDisk::Verdict{error, skips(operation)};
         });
-        Result<> lived = live(driver, life == 0);
+        lived = live(driver, life == 0);
         close();
-        if (!has_failed) CCR_TRY(lived);
       }
+      if (!has_failed) CCR_TRY(lived);
       crashes.push_back({{Call::kWrite, "nothing"}, read_files(directory_), driver.bounds()});
       for (const Crash& crash : crashes) CCR_TRY(restart(driver, crash, false));
       CCR_TRY(restart(
