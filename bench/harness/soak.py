@@ -27,7 +27,8 @@ SAMPLE_SECONDS = 2
 # The last third of a run may exceed the middle one by a tenth, and by this much of each unit.
 GROWTH = 1.1
 NOISE = {"MiB of memory": 32, "descriptors": 16, "threads": 8, "MiB of disk": 128, "MiB of database": 0.25}
-LEAST_SECONDS_TO_JUDGE = 540  # before a third of that, logs and the matchers' histories are still filling
+# The middle third must begin after the warm-up. etcd keeps up to ten minutes of history between compactions.
+LEAST_SECONDS_TO_JUDGE = dict.fromkeys(NOISE, 540) | {"MiB of database": 1800}
 
 Levels = dict[tuple[str, str], float]  # by whose, and the unit
 
@@ -55,12 +56,12 @@ class Soak:
         run(command("backup", name, backup), SLOW_SECONDS)
         progress(f"backed {name} up: {backup.stat().st_size / MIB:.0f} MiB")
         backup.unlink()
-        wait_for("the move back", self._bring_home, SLOW_SECONDS, 0.5)
         failover = strike(Fault(next(self._faults), 1))
         # It fails if the archive lacks any reply of that time.
         span = ["--since", rfc_3339(failover.unix - 1), "--until", rfc_3339(failover.unix + 2)]
         if not run(command("replies", self._vault / self._archived, *span), SLOW_SECONDS):
             raise Failure("the archive has no reply from the time of the failover")
+        wait_for("the move back", self._bring_home, SLOW_SECONDS, 0.5)
 
     def levels(self) -> Levels:
         levels: Levels = {}
@@ -119,6 +120,6 @@ def growth(trend: Json) -> float:
 
 def check_flat(found: Sequence[Json], seconds: float) -> None:
     for trend in found:
-        if seconds >= LEAST_SECONDS_TO_JUDGE and growth(trend) > 0:
+        if seconds >= LEAST_SECONDS_TO_JUDGE[trend["unit"]] and growth(trend) > 0:
             levels = ", ".join(f"{each:.1f}" for each in trend["thirds"])
             raise Failure(f"{trend['of']} grows: {levels} {trend['unit']} in the thirds of the run")
