@@ -77,6 +77,6 @@ The first window is now 4 KiB and not 1. A burst of that size may ask for 13 MB.
 
 ## What is left
 
-- A connection that goes from much cheap input to costly input within 100 ms passes one whole window, up to 2 MiB. Only the runtime could prevent that.
+- A connection that goes from much cheap input to costly input within 100 ms passes one whole window, or [up to eight](fewer-packets.md#what-ships-a-steady-flow-is-not-sampled), and at most 2 MiB. Only the runtime could prevent that.
 - A new connection's first request of 64 KiB takes up to 16 round trips. Its end might be followed by short requests, so its pieces grow by only an eighth.
   Behind a backlog each of those round trips is long.

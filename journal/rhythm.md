@@ -92,7 +92,7 @@ Steady, a request takes 48 µs, or 24 cores, where waits for a core begin. A rou
 |---|---|
 | The primary's loop starts the home log's write | It saves two wake-ups beside the far witness's longer path, and adds a copy and a checksum to the thread that limits the burst. Not measured |
 | io_uring for the sockets | `do_syscall_64` and `fdget` are 0.14 µs of a request. The client [gained nothing](edge.md#what-failed) from it. Not measured here |
-| A shut window, so that senders join their requests | A window counts bytes. One that is sure to fit the backlog lets as many single requests through |
+| A shut window, so that senders join their requests | A window counts bytes. One that is sure to fit the backlog lets as many single requests through. [Shrinking it](fewer-packets.md) was tried later |
 | The rhythm in place of the gateways' tick | Two gateways must meet in one epoch, and [it lost before](edge.md#what-failed). So `Metronome` stays |
 
 ## Mechanisms for a crowded machine

@@ -87,6 +87,8 @@ The limit is no replication, whose worst server has 53 in a short run with one b
 **What stands in the way.** In a burst, input waits for its guest three times as long as for the replicas, and the guests wait for cores. The client, the sockets and the guest take [17.6 µs a request](rhythm.md), where the machine has 14.5. The servers are close together, so no tail is to be spread: each request must cost less, above all in the kernel's TCP.
 Half of a typical reply's time is outside the primary's stages, mostly in its socket, until the next read.
 
+[fewer-packets.md](fewer-packets.md) has a later profile, with the cores by role and the roofline.
+
 The bad run is not traced. The stages are medians over the run's samples, so they hide a stall of a few seconds. Workloads were `holding` for part of it, and 59e814cd also had one bad minute of two, so I suspect the one disk.
 
 ### On separate machines
