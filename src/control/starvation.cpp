@@ -34,6 +34,11 @@ bool has_more_cpu(const Cores& there, const Cores& here) {
   return there.idle >= 2 * here.idle && there.stolen_share <= 2 * kUsualSteal;
 }
 
+bool can_pass_through(const Cores& there, const Cores& here) {
+  return has_more_cpu(there, here) ||
+         (there.idle >= kCoresForAPrimary && there.stolen_share < here.stolen_share);
+}
+
 bool is_shortage_common(const std::vector<HostInfo>& hosts) {
   const auto runs_primaries = [](const HostInfo& host) { return host.primaries > 0; };
   const auto is_short = [&](const HostInfo& host) { return runs_primaries(host) && host.short_of_cpu; };

@@ -18,6 +18,9 @@ class Starvation {
 // By a margin that two hosts on one machine never show.
 bool has_more_cpu(const Cores& there, const Cores& here);
 
+// Whether a primary may run there for the seconds that it takes to go on to a host with more CPU.
+bool can_pass_through(const Cores& there, const Cores& here);
+
 // So many of the hosts that run primaries are short that the cause must be the load.
 bool is_shortage_common(const std::vector<directory::HostInfo>& hosts);
 

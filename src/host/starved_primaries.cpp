@@ -52,7 +52,7 @@ std::vector<protocol::Record> StarvedPrimaries::find_starved() {
 Result<> StarvedPrimaries::move(const protocol::Record& record) {
   const protocol::Member* standby = record.replica(Role::kStandby);
   if (standby == nullptr) return fail("it has no standby");
-  const std::optional<directory::HostInfo> next = if_better(standby->address, record.spec.id);
+  const std::optional<directory::HostInfo> next = if_it_will_do(standby->address, record.spec.id);
   if (!next) return fail("standby {} has no more CPU to spare", standby->host);
   const bool passes_through = !next->has_role(Role::kPrimary);
   if (next->short_of_cpu || (passes_through && next->primaries > 0))
@@ -64,7 +64,7 @@ Result<> StarvedPrimaries::move(const protocol::Record& record) {
     return fail("standby {} is draining, or in another rack", standby->host);
   if (control::is_shortage_common(hosts)) return fail("many other hosts are as short");
   const auto is_better = [&](const directory::HostInfo& host) {
-    return if_better(host.address, record.spec.id).has_value();
+    return if_it_will_do(host.address, record.spec.id).has_value();
   };
   if (passes_through && std::ranges::none_of(control::likely_homes(record, hosts, random_id()), is_better))
     return fail("no host with room has more CPU to spare");
@@ -76,11 +76,14 @@ Result<> StarvedPrimaries::move(const protocol::Record& record) {
   return {};
 }
 
-std::optional<directory::HostInfo> StarvedPrimaries::if_better(const std::string& address,
-                                                               protocol::WorkloadId workload) {
+std::optional<directory::HostInfo> StarvedPrimaries::if_it_will_do(const std::string& address,
+                                                                   protocol::WorkloadId workload) {
   const Result<control::HostReport> report =
       control::Client(services_.security, address).report(workload, kAnswerTime);
-  if (!report || !control::has_more_cpu(report->cores, services_.steal.lately())) return std::nullopt;
+  if (!report) return std::nullopt;
+  const auto will_do =
+      report->host.has_role(Role::kPrimary) ? control::has_more_cpu : control::can_pass_through;
+  if (!will_do(report->cores, services_.steal.lately())) return std::nullopt;
   return report->host;
 }
 

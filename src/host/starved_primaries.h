@@ -16,7 +16,7 @@ class StarvedPrimaries {
  private:
   std::vector<protocol::Record> find_starved();
   Result<> move(const protocol::Record& record);
-  std::optional<directory::HostInfo> if_better(const std::string& address, protocol::WorkloadId workload);
+  std::optional<directory::HostInfo> if_it_will_do(const std::string& address, protocol::WorkloadId workload);
 
   Services& services_;
   Requests& requests_;

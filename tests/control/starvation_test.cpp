@@ -55,6 +55,13 @@ TEST(Starvation, ABetterHostHasIdleCoresThatAreNotAsStolen) {
   EXPECT_FALSE(has_more_cpu({}, {0.0, 0.4}));  // as 0.4.0 answers
 }
 
+TEST(Starvation, AStandbyHostOnTheWayNeedOnlyBeNoWorse) {
+  EXPECT_TRUE(control::can_pass_through({2.7, 0.45}, {0.9, 0.51}));
+  EXPECT_TRUE(control::can_pass_through({1.9, 0.01}, {0.4, 0.0}));
+  EXPECT_FALSE(control::can_pass_through({2.7, 0.55}, {0.9, 0.51}));
+  EXPECT_FALSE(control::can_pass_through({0.9, 0.0}, {0.9, 0.51}));
+}
+
 class StarvedRack : public ::testing::Test {
  protected:
   StarvedRack() {
