@@ -169,6 +169,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [crowds](crowds.md): Hundreds of workloads when hosts or etcd fail, and the question for separate machines
 - [resting](resting.md): How idle workloads sleep while their processes beat for them
 - [rack-on-separate-machines](rack-on-separate-machines.md): Notaries, lagging and compression on a real rack, and why a starved primary moves
+- [twenty-racks](twenty-racks.md): 400 matchers on 500 machines, and what stolen CPU did to them
 - [separate-machines](separate-machines.md): Runs on separate machines
 - [noisy-links](noisy-links.md): A noisy link is not a full one
 - [earlier-fleet-figures](earlier-fleet-figures.md): The fleet's earlier figures

@@ -318,3 +318,59 @@ Four rounds in which the versions took turns, with primaries of 4 cores.
 | Guests | Matchers with regions of 16 GiB, scaled down to 256 MiB resident |
 | Load | 25,000 requests a second each, from 200 sessions, open loop. After 5 s of warm-up, 12 s steady, then 12 s with three bursts to 4x for 200 ms. The rack's phases took 9 s. |
 | Bare round trips | TCP from each client's machine through its primary's to the standby's and back, in Python, 50 times a second, beside the load |
+
+## One rack on 0.5.0
+
+One rack of twenty matchers ran on 30 virtual machines, laid out as in [Deploying a fleet](../docs/deployment.md). Every answer was right, no connection was lost, and `ccr verify` found all copies equal.
+The machines were slow and uneven, and the worst server's figure mostly follows the worst machine.
+
+### Steady load and bursts
+
+The versions took turns on the same machines, for three rounds. Times are p99s in ms, one for each round.
+
+| | 0.4.0 | 0.5.0 |
+|---|---|---|
+| Steady: median server | 36, 24, 45 | 30, 39, 21 |
+| Steady: worst server | 145, 122, 102 | 71, 84, 83 |
+| Bursts: median server | 565, 55, 157 | 36, 53, 48 |
+| **Bursts: worst server** | **664, 109, 258** | **61, 99, 124** |
+| Two bare round trips in bursts: worst path | 53, 32, 89 | 19, 33, 28 |
+| Cores stolen in bursts: from the standby | 2.4, 0.5, 2.2 | 0.0, 0.0, 0.5 |
+| From the worst primary | 0.9, 1.1, 2.0 | 1.3, 1.6, 1.8 |
+| Least time `protected` in a phase | 78%, 83%, 91% | 100%, 100%, 99.93% |
+
+**The target, half of 0.4.0's worst server in bursts, is missed.** 0.4.0's first and third rounds met a standby that had lost two cores, and such a standby slows this version too. With like machines the ratio is about 0.9.
+The worst primaries lose a third of their cores. On other sets of machines, that and a witness's late answers kept some workloads under 99.9% `protected`.
+
+### Faults
+
+The longest wait of any client, in ms, for each time that the fault was caused.
+
+| Fault | Workloads | Longest wait | Target | Bare trips, worst p99 | Cores stolen: standby; worst primary |
+|---|---|---|---|---|---|
+| A primary's host is killed, 100 ms into a burst | That lost its primary | 126, 198 | 300 | 22, 39 | 0.5, 1.2; 1.1, 1.3 |
+| | That lost its witness | 62, 77 | 300 | | |
+| | The others | 95, 161 | 300 | | |
+| It falls silent then | That lost its primary | **336, 329** | 300 | 35, 37 | 0.3, 0.5; 1.8, 1.2 |
+| | That lost its witness | 99, 118 | 300 | | |
+| | The others | 104, 150 | 300 | | |
+| The standby's machine is destroyed | All: median; worst | **559; 598** | 100 | 27 | Not known; 1.6 |
+| All hosts lose power for 5.7 s | All, from when the hosts start again | 4,800 | 15,000 | 62 | Not known |
+
+A machine that loses CPU time gets [200 ms of silence](../docs/rules.md#when-ccr-acts), and the burst's backlog takes the rest. The destroyed machine [passed for a full link](bugs/bug-431-machine-stops-receiving-first.md). The fix for that has run only in the simulator, where the pause is under 110 ms. With three matchers, a standby that only froze cost 79 to 88 ms.
+All were `protected` again within 4 s of a primary's death, 16 s of the standby's, and 21 s of the power's return.
+
+Give a primary four cores. With two, a burst fills them, and the median server's p99 was mostly 54 to 86 ms. [The journal](rack-on-separate-machines.md) has those runs, and each miss's cause.
+
+### Method
+
+| | |
+|---|---|
+| Versions | Commits 9460a18 and a0692be, both under the later one's load client, with `--spin=no`. 0.4.0's `protected` is sampled twice a second. |
+| Machines | Virtual, joined by tunnels that use their cores, with round trips of 1 to 2.5 ms and an MTU of 60,000. Processors differ by up to a factor of two. No link was shaped. |
+| Cores | 4 for each of 21 primary hosts, 8 for the standby host and its spare, with `--uplink 2.5Gbit`, 8 for each of four gateways with their clients, and 2 for each etcd member |
+| Guests | Matchers with regions of 16 GiB, scaled down to 256 MiB resident |
+| Load | 25,000 requests a second each, from 200 sessions, open loop. After 5 s of warm-up, 12 s steady, then 12 s with three bursts to 4x for 200 ms. |
+| Bare round trips | TCP from each client's machine through its primary's to the standby's and back, in Python, 50 times a second, beside the load |
+
+[The steps](../bench/harness/fleet/README.md) work on any set of machines.

@@ -102,7 +102,7 @@ So among far hosts a replica now has 40 ms. The last rack then had no such step 
 
 With 4 cores a primary polls, which doubles its machine's use, and the worst servers were those with the most time stolen. Does polling cause that? And what does the finished version do in every row of the table, in turn with 0.4.0?
 
-[The fleet's page](../docs/fleet.md#separate-machines) has the table. Polling is not the cause. These are the median server's p99s in five windows each, with the cores stolen from the standby in brackets:
+[The earlier figures](earlier-fleet-figures.md#one-rack-on-050) has the table. Polling is not the cause. These are the median server's p99s in five windows each, with the cores stolen from the standby in brackets:
 
 | Policy | p99 in a burst | Cores of a primary | Most stolen from one |
 |---|---|---|---|
