@@ -85,6 +85,9 @@ The bytes fell to 0.73. The CPU hardly moved, and the p99s overlap.
 | **`create` marks the spec if no listed host or gateway runs 0.5.0** | Chosen. 0.5.0 cannot read such a spec, and placement, notaries and `set` know that rule from addresses |
 
 The price is that a daemon of 0.5.0 which joins later has no part in those workloads. Older workloads stay as they are, so an upgrade in place can still be undone.
+That was tried with the last release: a witness's host and a gateway went back to it, the workload got another witness and went on, and the next one to be created had the old form.
+
+`bench/account --guests 20 --gateways 2 --burst` sent 0.76 and 0.77 Gbit/s with split lines, against 1.05 without. The primary's and the standby's CPU did not change. A tenth of that machine's CPU was stolen, so its p99s say nothing, and one run of three failed its check of `protected` each way.
 
 ## Other coders of the partial lines' words
 
