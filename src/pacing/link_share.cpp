@@ -55,6 +55,8 @@ constexpr uint64_t kLullWindowBytes = 48 * kKiB;
 constexpr double kDemandMemory = 0.75;  // a round may hold only an entry or two of a flow's
 
 constexpr double kResyncFloor = 0.2;
+constexpr double kResyncFloorInBurst = 0.05;
+constexpr Duration kLongestBurst = 500ms;
 constexpr Duration kResyncSavings = 2ms;
 constexpr Duration kLongestResyncWait = 3s;
 constexpr uint64_t kMaxResyncWindow = 4 * kMiB;
@@ -153,7 +155,8 @@ void CapacityEstimate::judge(const Queue& queue) {
   repeats_ = is_repeat ? repeats_ + 1 : 0;
   suspected_rate_ = rate;
   calm_rounds_ = 0;
-  if (is_expected(rate) || repeats_ >= kProvingRepeats || queue.age >= kProvingTime)
+  if (belief_ == Belief::kEveryQueue || is_expected(rate) || repeats_ >= kProvingRepeats ||
+      queue.age >= kProvingTime)
     settle(rate, kUsablePart);
 }
 
@@ -191,6 +194,7 @@ void CapacityEstimate::grow(Duration elapsed) {
 LinkShare::LinkShare(uint64_t uplink_bytes_per_second)
     : capacity_(uplink_bytes_per_second == 0 ? kUnlimitedRate
                                              : kUsablePart * static_cast<double>(uplink_bytes_per_second)),
+      resyncs_capacity_(capacity_.usable(), CapacityEstimate::Belief::kEveryQueue),
       fair_rate_(capacity_.usable()),
       resync_rate_(capacity_.usable()) {}
 
@@ -226,6 +230,7 @@ void LinkShare::end_round_if_due(Time now) {
       if (flows_.size() <= 1 && !resyncing(now)) round_.least_delay = {};
       round_.elapsed = elapsed;
       capacity_.update(round_);
+      resyncs_capacity_.update(round_);
     }
     divide(to_seconds(elapsed), now);
   }
@@ -241,15 +246,19 @@ void LinkShare::divide(double seconds, Time now) {
   const double usable = capacity_.usable();
   std::vector<double> demands;
   double live_rate = 0;
+  bool is_any_hungry = false;
   for (auto& [id, flow] : flows_) {
     const double rate = static_cast<double>(flow.bytes) / seconds;
     flow.rate = kDemandMemory * flow.rate + (1 - kDemandMemory) * rate;
     demands.push_back(flow.hungry ? usable : flow.rate);
     live_rate += rate;
+    is_any_hungry |= flow.hungry;
   }
-  const double floor = kResyncFloor * usable;
+  const double certain = std::min(usable, resyncs_capacity_.usable());
+  if (!is_any_hungry && live_rate <= (1 - kResyncFloor) * certain) had_room_ = now;
+  const double floor = (now - had_room_ < kLongestBurst ? kResyncFloorInBurst : kResyncFloor) * certain;
   fair_rate_ = fill(resyncing(now) ? usable - floor : usable, std::move(demands));
-  resync_rate_ = std::max(floor, usable - live_rate);
+  resync_rate_ = std::max(floor, certain - live_rate);
 }
 
 // A queue that never empties would pass for the length of the route. So once in each period of the meters,

@@ -57,7 +57,10 @@ struct Round {
 // lasts, unless it comes back at the same rate each time that they are let go. journal/stalls-and-shares.md
 class CapacityEstimate {
  public:
-  explicit CapacityEstimate(double ceiling) : ceiling_(ceiling), capacity_(ceiling) {}
+  enum class Belief : uint8_t { kProvenQueues, kEveryQueue };
+
+  explicit CapacityEstimate(double ceiling, Belief belief = Belief::kProvenQueues)
+      : belief_(belief), ceiling_(ceiling), capacity_(ceiling) {}
 
   void update(const Round& round);
   double usable() const;
@@ -77,6 +80,7 @@ class CapacityEstimate {
   void settle(double rate, double usable_part);
   void grow(Duration elapsed);
 
+  Belief belief_;
   double ceiling_;
   double capacity_;
   std::optional<Queue> queue_;
@@ -117,9 +121,12 @@ class LinkShare {
   void divide(double seconds, Time now);
 
   CapacityEstimate capacity_;
+  // No reply waits for a resync, and its large blocks fill a queue too seldom to prove a rate.
+  CapacityEstimate resyncs_capacity_;
   std::map<uint64_t, Flow> flows_;
   double fair_rate_;
   double resync_rate_;
+  Time had_room_{};      // for the resyncs' floor, beside all entries
   Time resyncs_paid_{};  // for all that they have sent
 
   Time round_began_{};

@@ -155,6 +155,22 @@ TEST_P(CreditTest, ResyncsKeepAFloorOfAFullLink) {
   EXPECT_GT(figures.total_rate, 0.92 * kFullLink);
 }
 
+TEST_P(CreditTest, ResyncsKeepNoQueueOnALinkThatIsSlowerThanConfigured) {
+  const std::vector<ModelSender> matchers(20, {.offered_rate = 4e6, .entry_bytes = 8 * kKiB});
+  settled({2.1 * kGbit, 25 * kGbit, 200us, matchers, 16});
+  const auto figures = link_->run(3s);
+  EXPECT_GT(figures.total_rate, 0.9 * 2.1 * kGbit);
+  EXPECT_LT(milliseconds(figures.queue_p99), 15);
+}
+
+TEST_P(CreditTest, ResyncsGiveWayToABurst) {
+  constexpr double kBurstRate = 13.5e6;
+  const std::vector<ModelSender> all(20, {.offered_rate = kBurstRate / 4, .entry_bytes = 8 * kKiB});
+  settled({2.5 * kGbit, 5 * kGbit / 2, 200us, all, 4});
+  for (size_t sender = 0; sender < all.size(); ++sender) link_->set_offered_rate(sender, kBurstRate);
+  EXPECT_LT(link_->run(400ms).most_unsent_bytes / kBurstRate * 1000, 30) << "ms";
+}
+
 TEST_P(CreditTest, ASlowDiskIsMeasuredAndCostsTheOthersNothing) {
   const ModelSender slow{.offered_rate = 600e6, .disk_rate = 3e6};
   const auto figures = settled({600e6, 600'000'000, 200us, {slow, kDense}});
