@@ -71,3 +71,17 @@ Cells have the median and the worst server's longest wait in that burst, in ms, 
 | It is killed | 257, 351 (55, 73) | 63, 118 (23, 41); 96, 133 (21, 30) |
 
 On separate machines the wait is at least 40 ms, and a threshold that has learnt their noise is up to 200. For a second after any late echo, a silent replica still has 500 ms.
+
+## Fills
+
+On 25 Gbit/s the fills that followed cost nothing. On 700 Mbit/s, which a burst of those seven fills, they did once the first new standbys were in sync beside them.
+
+- **The new estimate had broken them.** A resync's blocks are large, and it sleeps off their cost, so its queue never came straight back, and no rate was kept. On a model link of unknown rate the queue's p99 rose from 6 ms to 39, and its use fell from 97% to 64%. No reply waits for a resync, so resyncs now have an estimate of their own that believes every queue: 9 ms, and 97%.
+- **Their fifth of the link came out of each burst.** For a burst's first half second they now keep a twentieth. The model's backlog fell from 58 ms to 14.
+
+With both, the worst wait during the fills fell from 364 ms to 253 with `--uplink`, and from 580 to 249 without, in one run each. A burst with no fill had 70 to 150. So fills still hurt on a link that has no room for a burst.
+
+## Not done
+
+- A far witness whose disk stays slow is waited for. One on a machine with a third of its time stolen answered in 40 ms at the median and 200 at the p99. Only stalls of its thread count towards a move.
+- Why the standby's answer came 1.5 ms after a far witness's was not measured. By the code it acknowledges before it applies, and no credit bound at that rate, which leaves the tunnel that twenty streams share.
