@@ -21,8 +21,6 @@ constexpr Duration kAnswerTime = 300ms;
 constexpr uint64_t kSimilarStandbys = 4;
 constexpr Duration kTurnInterval = 200ms;  // at most
 constexpr Duration kTurnLimit = 2s;        // by then the primary may have a more urgent need
-constexpr Duration kMassStart = 3s;        // stretched, less itself: 46 s for 400 workloads on 420 hosts
-const Time kStarted = Clock::now();
 
 // Hosts that this process could not reach lately. They go last, so that only one chooser waits for each. So
 // does the rest of a rack in which two are silent, since it may have failed as one.
@@ -182,7 +180,7 @@ Result<Ranking> rank_first_choices(directory::Directory& directory, const Need& 
 
 // A host that has just started may be one of a whole fleet that has, so it makes do with the racks nearby.
 Result<Ranking> rank_last_resort(directory::Directory& directory, const Need& need, Duration max_age) {
-  if (Clock::now() - kStarted < directory.etcd().stretch(kMassStart) - kMassStart) {
+  if (directory.may_be_in_mass_start()) {
     const protocol::Record named{.spec = need.spec, .primary = {.host = need.wanted}};
     Ranking nearby = rank_hosts(CCR_TRY(directory.hosts_around(named, max_age)), need, random_id());
     if (!nearby.hosts.empty() || !directory.has_turn_to_read_all()) return nearby;

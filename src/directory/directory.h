@@ -121,6 +121,7 @@ class Directory {
   // Whether a daemon may read all hosts or all records. After a power cut all of a large fleet would, so each
   // waits for a turn, which comes within some seconds of its start.
   bool has_turn_to_read_all() const;
+  bool may_be_in_mass_start() const;           // for twice as long as all those turns take
   bool has_racks_nearby();                     // so that is not all
   void set_own_rack(const std::string& rack);  // before any other thread calls
   Result<std::vector<HostInfo>> hosts_named(const std::vector<std::string>& names);  // in that order

@@ -48,6 +48,10 @@ bool Directory::has_turn_to_read_all() const {
   return Clock::now() - opened_ >= Duration(place_in_line_ % 1000 * turns.count() / 1000);
 }
 
+bool Directory::may_be_in_mass_start() const {
+  return Clock::now() - opened_ < 2 * (etcd_->stretch(kTurns) - kTurns);
+}
+
 bool Directory::has_racks_nearby() { return host_lists_->has_racks_nearby(); }
 
 void Directory::set_own_rack(const std::string& rack) { host_lists_->set_own_rack(rack); }

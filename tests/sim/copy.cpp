@@ -219,10 +219,7 @@ Etcd::Reply Copy::sealing() {
                                    std::bind_front(&Copy::on_lookup, this));
 }
 
-void Copy::lookup() {
-  ++cluster_.etcd.lookups;
-  cluster_.etcd.lookup(*this, sealing());
-}
+void Copy::lookup() { cluster_.etcd.lookup(*this, sealing()); }
 
 void Copy::swap(const Record& record, int64_t expected_revision) {
   cluster_.etcd.swap(*this, record, expected_revision, sealing());

@@ -29,7 +29,6 @@ class Etcd {
 
   Machine machine;
   int unheard_swaps = 0;  // that applied, and whose makers went deaf too late to know of it
-  int lookups = 0;
   Duration slowness{};    // of every answer
   int troubles = 0;       // while not 0, half of all requests time out
   Duration swap_delay{};  // added to the way back of a swap's answer

@@ -17,16 +17,5 @@ TEST_P(FleetsPowerCut, TheStandbyReturnsToItsHost) {
   EXPECT_EQ(record().any_standby()->host, cluster.shape.standby_host);
 }
 
-TEST_P(FleetsPowerCut, AWitnessThatIsBackBeforeItsNotariesLeavesEtcdAlone) {
-  cut_power();
-  cluster.start(witness->machine);
-  world.run_for(2s);
-  const int before = cluster.etcd.lookups;
-  world.run_for(5s);
-  EXPECT_LE(cluster.etcd.lookups - before, 6);
-  start_all();
-  expect_reply_within(4s);
-}
-
 }  // namespace
 }  // namespace ccr::sim

@@ -122,12 +122,6 @@ void RecordKeeper::on_failure(std::vector<std::string> awaited, Time asked_at, T
   if (!failing_since_) failing_since_ = asked_at;
   const bool urgent = now - *failing_since_ < kLookupInterval;
   next_request_ = now + (urgent ? kRetryInterval : kReopenAfter * 2);
-  if (awaits_notaries()) next_request_ = now + kLonelyLookupInterval;
-}
-
-// Then only their beats can bring news, and after a power cut a whole fleet's copies would keep etcd busy.
-bool RecordKeeper::awaits_notaries() const {
-  return !unsigned_by_.empty() && record_.has_notaries() && panel_.lacks_quorum_since();
 }
 
 std::string RecordKeeper::judge(const Lookup& lookup) const {
@@ -166,12 +160,9 @@ void RecordKeeper::set_fault(const std::string& fault) {
 }
 
 Time RecordKeeper::tick(Time now) {
-  const bool awaited_notaries = awaits_notaries();
   panel_.tick(record_, record_.primary.id == self_.id, now);
-  if (awaited_notaries && !awaits_notaries()) next_request_ = now;
   if (asked_at_) return Time::max();
-  if (now < next_request_)
-    return awaits_notaries() ? std::min(next_request_, now + kRetryInterval) : next_request_;
+  if (now < next_request_) return next_request_;
   if (unsettled() && may_send(now)) {  // once a swap that changes nothing is sealed, the others cannot be
     send(descended_from(record_, record_), revision_, now);
   } else if (wanted_ || now >= next_poll() || !fault_.empty()) {

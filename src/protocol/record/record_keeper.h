@@ -52,7 +52,6 @@ class RecordKeeper {
  private:
   void send(const Record& record, int64_t revision, Time now);
   void on_failure(std::vector<std::string> awaited, Time asked_at, Time now);
-  bool awaits_notaries() const;
   std::string judge(const Lookup& lookup) const;
   void adopt(const Lookup& lookup, Time now);
   void set_fault(const std::string& fault);
