@@ -2,6 +2,7 @@
 
 #include "backup/file.h"
 #include "base/json.h"
+#include "base/peer_errors.h"
 
 namespace ccr::archive {
 namespace {
@@ -44,9 +45,10 @@ Result<T> Feed::ask(Json request) {
   if (!answer && was_idle && answer.error().code != ETIMEDOUT) answer = exchange(request);
   if (!answer) return fail("{} does not answer: {}", member_.host, answer.error().message);
   return reading_json("the answer of " + member_.host, [&]() -> Result<T> {
-    if (answer->contains("error"))
-      return fail("the {} on {}: {}", name_of(member_.role), member_.host,
-                  answer->at("error").get<std::string>());
+    if (answer->contains("error")) {
+      const Error error = error_from_peer(answer->at("error").get<std::string>());
+      return fail(error.kind, "the {} on {}: {}", name_of(member_.role), member_.host, error.message);
+    }
     return answer->at("value").get<T>();
   });
 }
@@ -89,7 +91,7 @@ Result<> Feed::report(const ArchiverState& state) {
 
 Result<std::optional<PrimaryState>> Feed::primary_state() {
   Result<PrimaryState> state = ask<PrimaryState>({{"ask", "released"}});
-  if (!state && state.error().message.find(kUnknownRequest) != std::string::npos) return std::nullopt;
+  if (!state && state.error().kind == Error::Kind::kUnknownRequest) return std::nullopt;
   return state;
 }
 

@@ -12,7 +12,6 @@
 namespace ccr::archive {
 
 inline constexpr std::string_view kFeedPurpose = "archive";
-inline constexpr std::string_view kUnknownRequest = "this host does not know the request";
 inline constexpr size_t kBatchBytes = 8 * kMiB;  // and then one more entry
 
 struct WitnessState {

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <cerrno>
+#include <cstdint>
 #include <string>
 #include <system_error>
 #include <tl/expected.hpp>
@@ -11,8 +12,21 @@
 namespace ccr {
 
 struct Error {
+  // What a caller acts on, where no errno says it. Nobody decides by a message: see peer_errors.h.
+  enum class Kind : uint8_t {
+    kOther,
+    kFailedCheck,  // a page differs from the primary's
+    kDamagedCopy,  // its files are
+    kNoSuchCopy,
+    kUnknownRequest,  // the host is older
+    kWindowIsBusy,    // the primary lends its image to another transfer
+    kSuccessionUnderWay,
+    kSharesADisk,  // with another of the workload's copies
+  };
+
   std::string message;  // one line that names the step that failed
   int code = 0;         // an errno value, where one applies
+  Kind kind = Kind::kOther;
 };
 
 template <typename T = void>
@@ -21,6 +35,11 @@ using Result = tl::expected<T, Error>;
 template <typename... Args>
 tl::unexpected<Error> fail(fmt::format_string<Args...> format, Args&&... args) {
   return tl::unexpected(Error{fmt::format(format, std::forward<Args>(args)...)});
+}
+
+template <typename... Args>
+tl::unexpected<Error> fail(Error::Kind kind, fmt::format_string<Args...> format, Args&&... args) {
+  return tl::unexpected(Error{fmt::format(format, std::forward<Args>(args)...), 0, kind});
 }
 
 // Appends the text of errno.

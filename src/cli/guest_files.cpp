@@ -83,7 +83,7 @@ class FileLink {
   }
 
   static tl::unexpected<Error> explain(const Error& error) {
-    if (error.message.starts_with("this host does not know the request"))
+    if (error.kind == Error::Kind::kUnknownRequest)
       return fail("its primary's host runs ccr 0.5: upgrade ccr there first");
     return tl::unexpected(error);
   }

@@ -38,7 +38,7 @@ Result<WorkloadStatus> await_named_hosts(const Cluster& cluster, const WorkloadS
     if (named.resyncs == 0 && ++requests > kMaxRequests)
       return fail("{} did not take a copy of {}; `ccr events {}` says why", named.name, spec.name, spec.name);
     const Result<> asked = cluster.host(now.record.primary.address).replace(spec.id, *role, named.name);
-    if (!asked && asked.error().message.ends_with(protocol::kSharesADiskRefusal)) {
+    if (!asked && asked.error().kind == Error::Kind::kSharesADisk) {
       note(fmt::format("warning: its {} is elsewhere, since {}", name_of(*role), asked.error().message));
       return true;
     }

@@ -1,4 +1,5 @@
 // `ccr verify`.
+#include "base/peer_errors.h"
 #include "cli/await.h"
 #include "cli/command.h"
 #include "cli/flags.h"
@@ -24,7 +25,9 @@ bool has_difference(const Verification& verification) {
 }
 
 bool is_conclusive(const Verification& verification) {
-  const auto is_damaged = [](const CopyDigest& copy) { return copy.error.starts_with(control::kDamaged); };
+  const auto is_damaged = [](const CopyDigest& copy) {
+    return error_from_peer(copy.error).kind == Error::Kind::kDamagedCopy;
+  };
   return has_difference(verification) || std::ranges::any_of(verification.copies, is_damaged) ||
          std::ranges::all_of(verification.copies, &std::string::empty, &CopyDigest::error);
 }

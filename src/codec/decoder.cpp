@@ -5,6 +5,7 @@
 #include <bit>
 #include <utility>
 
+#include "base/peer_errors.h"
 #include "codec/delta.h"
 #include "codec/last_values.h"
 #include "codec/line_guesser.h"
@@ -269,7 +270,7 @@ Result<> Decoder::apply(const Change& change, uint8_t* page) {
       return {};
     case Change::Kind::kCheck:
       if (Reader(change.payload).fixed<uint64_t>() == hash_page(page)) return {};
-      return fail("page {} {}", change.page, kFailedCheck);
+      return fail(Error::Kind::kFailedCheck, "page {} {}", change.page, wording::kFailedCheck);
     case Change::Kind::kLines:
       break;
   }

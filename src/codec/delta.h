@@ -32,10 +32,6 @@ enum class Form : uint8_t {
   kSplit,   // and lines go as in split_lines.h, which a host of 0.5.0 cannot read
 };
 
-// By its text, which is all that a replica tells its primary.
-inline constexpr std::string_view kFailedCheck = "differs from the primary's";
-inline bool is_failed_check(std::string_view problem) { return problem.ends_with(kFailedCheck); }
-
 class Encoder {
  public:
   Encoder();

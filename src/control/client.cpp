@@ -2,6 +2,7 @@
 
 #include "base/hash.h"
 #include "base/json.h"
+#include "base/peer_errors.h"
 #include "base/units.h"
 #include "control/server.h"
 #include "net/blocking_link.h"
@@ -58,7 +59,7 @@ Result<T> Client::ask(const Json& request, Duration timeout, ByteView program, B
   if (!answer) return unreachable(answer.error());
   return reading_json("the answer from " + address_, [&]() -> Result<T> {
     if (answer->contains("error"))
-      return tl::unexpected(Error{answer->at("error").get<std::string>(), code_in(*answer)});
+      return tl::unexpected(error_from_peer(answer->at("error").get<std::string>(), code_in(*answer)));
     if constexpr (std::is_void_v<T>) {
       return {};
     } else {

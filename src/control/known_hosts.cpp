@@ -11,8 +11,7 @@ Result<HostNames> ask_known_hosts(const net::Security& security, const std::stri
   const net::Address host = CCR_TRY(net::Address::parse(address));
   Result<net::BlockingLink> link =
       net::BlockingLink::dial(security, host, {{"purpose", kKnownHostsPurpose}, {"to", 0}}, kAnswerLimit);
-  if (!link && link.error().code == EACCES && link.error().message.ends_with("no such copy"))
-    return HostNames();
+  if (!link && link.error().kind == Error::Kind::kNoSuchCopy) return HostNames();
   if (!link) return tl::unexpected(link.error());
   // A host before 0.6.0 needs "forget".
   CCR_TRY(link->send_json({{"add", add}, {"forget", HostNames()}, {"variety", variety}}));

@@ -231,9 +231,6 @@ struct HostReport {
   bool has_copies() const { return !copies.empty() || !stuck.empty(); }
 };
 
-// The start of an error that says that a copy's files are damaged.
-inline constexpr std::string_view kDamaged = "its copy is damaged: ";
-
 struct CopyDigest {
   std::string host;
   protocol::Role role = protocol::Role::kPrimary;

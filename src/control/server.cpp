@@ -5,6 +5,7 @@
 
 #include "base/hash.h"
 #include "base/json.h"
+#include "base/peer_errors.h"
 #include "base/stop.h"
 #include "base/thread.h"
 #include "control/client.h"
@@ -166,7 +167,7 @@ Result<Json> dispatch(net::BlockingLink& link, Handler& handler, const Json& req
     return as_json(handler.signal(workload(), request.at("number"), request.value("is_forced", false)));
   if (name == "faults") return as_json(handler.faults(workload()));
   if (name == "digest") return as_json(handler.digest(request.at("copy"), request.at("index")));
-  return fail("this host does not know the request '{}'", name);
+  return fail("{} '{}'", wording::kUnknownRequest, name);
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "base/peer_errors.h"
 #include "copy/primary_driver.h"
 
 namespace ccr::copy {
@@ -28,9 +29,10 @@ void PrimaryDriver::accept_renewal(protocol::CopyId witness, net::Incoming incom
   const protocol::Follower& follower = *primary()->replicas().find(witness);
   if (follower.member().host != member_.host && follower.has_short_link(Clock::now()))
     return incoming.refuse("the link has no room");
-  if (lent_window_ || node_->succession() != nullptr) return incoming.refuse(std::string(kWindowIsBusy));
+  if (lent_window_ || node_->succession() != nullptr)
+    return incoming.refuse(std::string(wording::kWindowIsBusy));
   Result<LentWindow> window = lend_window();
-  if (!window) return incoming.refuse(std::string(kWindowIsBusy));
+  if (!window) return incoming.refuse(std::string(wording::kWindowIsBusy));
 
   const auto checkpoint = [this, witness]() -> Result<std::optional<protocol::Checkpoint>> {
     CCR_TRY(may_renew(witness));

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/hash.h"
+#include "base/peer_errors.h"
 #include "base/priority.h"
 #include "base/stop.h"
 #include "control/messages.h"
@@ -60,7 +61,8 @@ void StoreHealth::report(const Error& error) {
   if (!witness::is_damage(error)) return;
   std::call_once(once_, [&] {
     spdlog::warn("found damage: {}", error.message);
-    damage_ = {std::string(control::kDamaged) + error.message, error.code};
+    damage_ = {fmt::format("{} {}", wording::kDamagedCopy, error.message), error.code,
+               Error::Kind::kDamagedCopy};
     damaged_ = true;
   });
 }

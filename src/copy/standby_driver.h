@@ -21,7 +21,7 @@ class StandbyDriver final : public ReplicaDriver {
   }
   protocol::Refusal::Damage damage_of(const Error& failure) const override {
     using enum protocol::Refusal::Damage;
-    return codec::is_failed_check(failure.message) ? kFailedCheck : kNone;
+    return failure.kind == Error::Kind::kFailedCheck ? kFailedCheck : kNone;
   }
 
   MemoryStorage& memory_;

@@ -13,7 +13,6 @@ namespace ccr::copy {
 inline constexpr std::string_view kResyncPurpose = "resync";
 inline constexpr std::string_view kReservePurpose = "reserve";
 inline constexpr std::string_view kRenewalPurpose = "renewal";
-inline constexpr std::string_view kWindowIsBusy = "another image is being sent";  // refuses a renewal
 
 // Blocks. It adds the copy to the hello as "to", and this host as "host".
 Result<net::BlockingLink> dial_copy(Services& services, const protocol::Member& member, nlohmann::json hello);

@@ -77,7 +77,7 @@ void WitnessDriver::ask_for_renewal() {
     const Result<> fetched =
         thread ? fetch_image(services, self, primary, spec.image_bytes / kPageSize, *sink) : thread;
     if (fetched) return;
-    if (fetched.error().message.ends_with(kWindowIsBusy)) sink->put_off();
+    if (fetched.error().kind == Error::Kind::kWindowIsBusy) sink->put_off();
     spdlog::debug("{}: no fresh image from {}: {}", spec.name, primary.host, fetched.error().message);
   });
 }

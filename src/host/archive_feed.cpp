@@ -3,6 +3,7 @@
 #include "archive/feed.h"
 #include "backup/links.h"
 #include "base/json.h"
+#include "base/peer_errors.h"
 #include "base/priority.h"
 #include "channel/open_connections.h"
 #include "witness/stored_files.h"
@@ -49,7 +50,7 @@ class FeedServer {
     } else if (ask == "report") {
       CCR_TRY(take_report(*copy, request.at("url"), request.at("state")));
     } else {
-      return fail("{} '{}'", archive::kUnknownRequest, ask);
+      return fail("{} '{}'", wording::kUnknownRequest, ask);
     }
     return Json(true);
   }

@@ -9,6 +9,7 @@
 #include "archive/feed.h"
 #include "backup/links.h"
 #include "base/heap.h"
+#include "base/peer_errors.h"
 #include "base/stop.h"
 #include "base/thread.h"
 #include "control/client.h"
@@ -125,7 +126,7 @@ void route(Services& services, Copies& copies, Requests& requests, const nlohman
   if (purpose == notary::kPurpose) return services.notary->accept(std::move(incoming));
   if (hello.at("purpose") == peers::kProbePurpose) return services.prober.accept(hello, std::move(incoming));
   const std::optional<CopyRef> target = find_addressee(copies, hello);
-  if (!target) return incoming.refuse("no such copy");
+  if (!target) return incoming.refuse(std::string(wording::kNoSuchCopy));
   target->post([hello, incoming = std::move(incoming)](Copy& copy) mutable {
     copy.accept(hello, std::move(incoming));
   });

@@ -8,7 +8,7 @@ Result<> Doubt::on_failed_check(protocol::Index index, const Error& failure) {
   const std::scoped_lock lock(mutex_);
   failure_ = failure;
   failed_ = std::max(failed_.load(), index);
-  return tl::unexpected(Error{failure.message, kInDoubt});
+  return tl::unexpected(Error{failure.message, kInDoubt, failure.kind});
 }
 
 Result<> Doubt::pass_over(protocol::Index index, const Error& failure) {

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <future>
 
+#include "base/peer_errors.h"
 #include "base/wire.h"
 #include "codec/compress.h"
 #include "net/connection.h"
@@ -29,7 +30,8 @@ Error error_of(const Closed& why) {
   static const std::map<Closed::Cause, int> codes = {{kRefused, ECONNREFUSED},     {kRejected, EACCES},
                                                      {kPeerClosed, ECONNRESET},    {kTimeout, ETIMEDOUT},
                                                      {kWrongSecret, EKEYREJECTED}, {kError, EPROTO}};
-  return {why.message, codes.at(why.cause)};
+  const int code = codes.at(why.cause);
+  return why.cause == kRejected ? error_from_peer(why.message, code) : Error{why.message, code};
 }
 
 Result<SocketAddress> resolve_by(const Address& address, Time deadline) {

@@ -1,6 +1,7 @@
 #include "protocol/messages.h"
 
 #include "base/json.h"
+#include "base/peer_errors.h"
 
 #include "codec/delta.h"
 
@@ -68,7 +69,8 @@ auto additions_of(auto& message) {
 // For a message that 0.5.0 sent without them.
 void infer_additions(auto& /*message*/) {}
 void infer_additions(Refusal& refusal) {
-  if (codec::is_failed_check(refusal.reason)) refusal.damage = Refusal::Damage::kFailedCheck;
+  if (error_from_peer(refusal.reason).kind == Error::Kind::kFailedCheck)
+    refusal.damage = Refusal::Damage::kFailedCheck;
   if (refusal.reason.starts_with(kCopyIsLost)) refusal.damage = Refusal::Damage::kLost;
 }
 

@@ -1,4 +1,5 @@
 // A Node's part in a Succession.
+#include "base/peer_errors.h"
 #include "protocol/node.h"
 
 namespace ccr::protocol {
@@ -12,7 +13,7 @@ bool Node::is_halted_here() const {
 }
 
 Result<> Node::begin_succession(uint64_t barred, bool keeps_primary) {
-  if (succession_) return fail("{}", kSuccessionUnderWay);
+  if (succession_) return fail(Error::Kind::kSuccessionUnderWay, "{}", wording::kSuccessionUnderWay);
   if (!record().handed_over.empty()) return fail("{}", record().why_suspended());
   const bool leads = primary_ && !primary_->stopping() && primary_->released() != 0;
   if (!leads && !is_halted_here()) return fail("its primary is not serving; see `ccr status`");

@@ -82,7 +82,7 @@ Result<> check_pages(const Folder& folder, std::shared_ptr<const ImageFile> imag
     return replay.read_blocks(Replay::Blocks::kChanged,
                               [](BlockNumber, const uint8_t*) { return Result<>(); });
   });
-  return replayed || !codec::is_failed_check(replayed.error().message) ? Result<>() : replayed;
+  return replayed || replayed.error().kind != Error::Kind::kFailedCheck ? Result<>() : replayed;
 }
 
 protocol::Index last_epoch_end(const LogEnd& log) {

@@ -1,5 +1,6 @@
 // Commands take neither etcd's word nor a host's silence for fact. Against a real etcd and hosts that are
 // mocks.
+#include "base/peer_errors.h"
 #include "cli/blueprint.h"
 #include "cli/command.h"
 #include "cli/command_line.h"
@@ -328,7 +329,7 @@ TEST_F(HostsWord, ARejectedSecretChangesNeitherAGatewayNorARecord) {
 TEST_F(HostsWord, AnUpgradeThatItsHostCallsFailedIsBarredToo) {
   must(etcd.directory->create(record));
   EXPECT_CALL(first, upgrade)
-      .WillOnce(Return(fail("{}", protocol::kSuccessionUnderWay)))
+      .WillOnce(Return(fail("{}", wording::kSuccessionUnderWay)))
       .WillOnce(Return(fail("etcd has not answered the swap")));
   for (const uint64_t barred : {0, 1}) {
     EXPECT_THAT(error_from(cli::resize_command(), {"resize", "book", "--memory", "3G"}),

@@ -112,7 +112,7 @@ TEST_F(RestoreTest, APageThatFailsItsCheckFailsBothEnds) {
     return std::vector{
         image::entry_after(guest.position(), [](codec::DeltaWriter& delta) { delta.check(3, 1); })};
   }));
-  EXPECT_TRUE(codec::is_failed_check(outcome().error().message));
+  EXPECT_EQ(outcome().error().kind, Error::Kind::kFailedCheck);
 }
 
 // Entry 1 is from before the image was exact, where a later change may excuse a page.

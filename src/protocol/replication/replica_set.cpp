@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/peer_errors.h"
+
 namespace ccr::protocol {
 namespace {
 
@@ -99,7 +101,8 @@ Result<> ReplicaSet::replace(Role role, const std::string& host, CopyId leaving)
   Record moved = record;
   for (Member& one : moved.replicas) one.host = one.id == follower->member().id ? host : one.host;
   if (leaving == 0 && second_disk_.indispensable_host(moved) && !second_disk_.indispensable_host(record))
-    return fail("{}{}", host, kSharesADiskRefusal);  // it would only move away again
+    return fail(Error::Kind::kSharesADisk, "{} {}", host,
+                wording::kSharesADisk);  // it would only move away again
   return search_.replace(follower->member(), host);
 }
 

@@ -8,9 +8,6 @@
 
 namespace ccr::protocol {
 
-inline constexpr std::string_view kSharesADiskRefusal =
-    " shares a disk with another copy, so it would not protect";
-
 struct Laggard {
   Member member;
   uint64_t bytes = 0;  // of entries that it lacks

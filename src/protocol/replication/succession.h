@@ -10,8 +10,6 @@
 
 namespace ccr::protocol {
 
-inline constexpr std::string_view kSuccessionUnderWay = "another upgrade or resize is under way";
-
 class Succession {
  public:
   // `barred` is the record's count as the command read it, which this copy may not have seen yet.
