@@ -172,7 +172,7 @@ Result<protocol::Member> choose_witness(const Cluster& cluster, const protocol::
   }
   if (record.distrusted != 0) return fail("its witness lacks replies that clients have received");
   const Evidence evidence = CCR_TRY(gather_case(cluster, stored)).evidence;
-  for (const control::CopyReport* copy : CCR_TRY(trusted_replicas(evidence, record))) {
+  for (const CopyAnswer* copy : CCR_TRY(trusted_replicas(evidence, record))) {
     if (copy->member.role == protocol::Role::kWitness) return copy->member;
   }
   return fail("no witness is known to have all replies; see `ccr status`");

@@ -128,7 +128,7 @@ Case make_case(const Cluster& cluster, const protocol::Spec& spec, const Lookup*
 
 std::string Case::describe() const {
   std::set<std::string> hosts;
-  for (const control::CopyReport& copy : evidence.copies) hosts.insert(copy.member.host);
+  for (const CopyAnswer& copy : evidence.copies) hosts.insert(copy.member.host);
   for (const auto& [address, copy] : unusable) hosts.insert(copy.host);
   return fmt::format("{} ({} on port {}, {}{})", id_text(spec), spec.name, spec.port,
                      hosts.empty() ? "with no copy" : "with copies on ", fmt::join(hosts, ", "));
@@ -165,7 +165,7 @@ Result<Case> gather_case(const Cluster& cluster, const Lookup& stored) {
 }
 
 void hasten_copies(const Cluster& cluster, const Evidence& evidence) {
-  for (const control::CopyReport& copy : evidence.copies)
+  for (const CopyAnswer& copy : evidence.copies)
     std::ignore = cluster.host(copy.member.address).refresh(copy.record.spec.id);
 }
 

@@ -2,9 +2,12 @@
 #pragma once
 
 #include "cli/cluster.h"
-#include "cli/recovery.h"
+#include "cli/evidence.h"
+#include "protocol/recovery/plan.h"
 
 namespace ccr::cli {
+
+using protocol::recovery::Recovery;
 
 struct Case {
   protocol::Spec spec;

@@ -1,307 +1,64 @@
 #include "cli/evidence.h"
 
-#include <algorithm>
-
-#include "protocol/record/legacy.h"
-#include "protocol/record/sealing.h"
-
 namespace ccr::cli {
 namespace {
 
-using control::CopyReport;
-using protocol::Lookup;
 using protocol::Record;
-using protocol::Sealing;
-using protocol::Signature;
 
-const Record* highest_with_notaries(std::vector<const Record*> records) {
-  std::erase_if(records, [](const Record* record) { return !record->has_notaries(); });
-  if (records.empty()) return nullptr;
-  return std::ranges::max(records, {}, [](const Record* record) { return rank_of(*record); });
-}
-
-Result<Signature> sign(std::vector<NotaryAnswer>& answers, const protocol::Notary& asked,
-                       const protocol::SignRequest& request) {
-  for (auto& [notary, entry, can_sign] : answers) {
-    if (notary.disk != asked.disk || !can_sign) continue;
-    Signature signature = entry.sign(request);
-    signature.disk = notary.disk;
-    signature.boot = notary.boot;
-    return signature;
-  }
-  return fail("it does not answer");
-}
-
-Result<Lookup> rehearse_sealing(std::vector<NotaryAnswer> answers, const Record& known,
-                                const Record& stored) {
-  Sealing sealing(known, 0);
-  Sealing::Step step = sealing.on_etcd(Lookup{.record = stored});
-  while (!std::holds_alternative<Sealing::Done>(step)) {
-    std::optional<Sealing::Step> next;
-    if (const auto* round = std::get_if<Sealing::Collect>(&step)) {
-      for (size_t index = 0; !next && index < round->notaries.size(); ++index)
-        next = sealing.on_answer(sign(answers, round->notaries[index], round->request));
-    } else {
-      next = sealing.on_etcd(Lookup{.record = std::get<Sealing::PutBack>(step).record});
-    }
-    CCR_CHECK(next.has_value());
-    step = std::move(*next);
-  }
-  return std::get<Sealing::Done>(step).lookup;
-}
-
-LastRecord ask_notaries(const Evidence& evidence, const Record& highest) {
-  const Record* sealed = evidence.newest_sealed();
-  const Record& held = sealed != nullptr ? *sealed : highest;
-  const Record& stored = evidence.stored && evidence.stored->has_notaries() ? *evidence.stored : held;
-  const Result<Lookup> lookup =
-      rehearse_sealing(evidence.notaries, sealed != nullptr ? *sealed : Record{.version = 0}, stored);
-  if (!lookup) return {held, lookup.error().message};
-  if (lookup->is_latest) return {.record = lookup->record, .is_proven = true};
-
-  LastRecord last{.record = held, .awaited = lookup->awaited};
-  std::erase_if(last.awaited, [&](const std::string& host) {  // it has answered, with a rival
-    const auto& named =
-        lookup->state == Lookup::State::kUnsealed ? lookup->record.sealers : lookup->record.notaries;
-    return std::ranges::any_of(evidence.notaries, [&](const NotaryAnswer& answer) {
-      const auto same = std::ranges::find(named, answer.notary.disk, &protocol::Notary::disk);
-      return answer.can_sign && same != named.end() && same->host == host;
-    });
-  });
-  last.doubt = last.awaited.empty()
-                   ? "etcd went back amid a change, and its notaries have signed different records"
-                   : describe_awaited_notaries(last.awaited);
-  const auto has_promised = [&](const NotaryAnswer& one) { return one.entry.fence >= rank_of(held); };
-  if (std::ranges::any_of(evidence.notaries, has_promised))
-    last.doubt = "a forced recovery has begun, and must be run again if it was cut short";
-  return last;
-}
-
-// The stored one, unless a host has seen a later one. A swap may land in a restored etcd before that is
-// marked, and no copy takes up such a record, so there the hosts go first.
-const Record& newest_legacy_record(const Evidence& evidence) {
-  const std::optional<Record>& stored = evidence.stored;
-  const Record* newest =
-      stored && (!evidence.predates_restore || stored->is_objection()) ? &*stored : nullptr;
-  for (const Record* known : evidence.hosts_records()) {
-    if (newest == nullptr || is_later(*known, *newest)) newest = known;
-  }
-  if (newest == nullptr) return *stored;
-  const bool is_outdated = evidence.predates_restore && stored &&
-                           (newest->version == 0 || newest->generation < stored->generation ||
-                            (stored->version > newest->version && !stored->halted.empty()));
-  return is_outdated ? *stored : *newest;
-}
-
-// Once etcd has gone back, a host that remembers nothing is no answer, whichever version it ran.
-std::vector<protocol::HostAnswer> hosts_answers(const Evidence& evidence) {
-  std::map<std::string, protocol::HostAnswer> by_host;
-  if (evidence.stored && evidence.has_kept(*evidence.stored)) {
-    for (const std::string& host : evidence.answered) by_host.try_emplace(host);
-  }
-  for (const auto& [host, record] : evidence.last_records) by_host[host].add(record);
-  for (const CopyReport& copy : evidence.copies) {
-    protocol::HostAnswer& answer = by_host[copy.member.host];
-    answer.add(copy.record);
-    answer.term = std::max(answer.term, copy.term);
-    answer.copies.push_back(copy.member.id);
-  }
-  for (const auto& [host, note] : evidence.old_notes) {
-    protocol::HostAnswer& answer = by_host[host];
-    answer.term = std::max(answer.term, note.term);
-    answer.copies.push_back(note.author);
-  }
-  for (const Record* record : evidence.all_records()) {
-    for (const protocol::Member& member : members_and_bridge(*record)) {
-      if (evidence.stuck.contains(member.id)) by_host.erase(member.host);
-    }
-  }
-  std::vector<protocol::HostAnswer> answers;
-  answers.reserve(by_host.size());
-  for (auto& [host, answer] : by_host) answers.emplace_back(std::move(answer)).host = host;
-  return answers;
-}
-
-// 0.4.0 removed its note before a bridge replaced its witness. A running primary or standby speaks for its
-// host's note, which is not reported.
-bool may_have_heir(const Evidence& evidence, const Record& record) {
-  if (!record.bridge || evidence.last_records.contains(record.bridge->log.host)) return false;
-  return std::ranges::none_of(evidence.copies, [&](const CopyReport& copy) {
-    return copy.member.host == record.bridge->log.host && copy.member.role != protocol::Role::kWitness &&
-           record.names(copy.member.id);
-  });
-}
-
-LastRecord ask_members(const Evidence& evidence) {
-  LastRecord last{newest_legacy_record(evidence)};
-  const Record& record = last.record;
-  const std::vector<protocol::HostAnswer> answers = hosts_answers(evidence);
-  const protocol::HostsVerdict verdict = weigh_answers(record, answers);
-  last.awaited = verdict.awaited;
-  if (last.awaited.empty() && evidence.stored && evidence.stored->version > record.version)
-    last.awaited = weigh_answers(*evidence.stored, answers).awaited;
-  if (record.version == 0) {
-    last.doubt = "no copy remembers a record";
-  } else if (!last.awaited.empty()) {
-    last.doubt = fmt::format("it waits for {}, where it may have gone on without the others",
-                             fmt::join(last.awaited, ", "));
-  } else if (verdict.has_later_term) {
-    const auto& later = *std::ranges::max_element(answers, {}, &protocol::HostAnswer::term);
-    last.doubt =
-        fmt::format("the copy on {} has accepted term {}, whose record is unknown", later.host, later.term);
-  } else if (!evidence.has_kept(record) && may_have_heir(evidence, record)) {
-    last.doubt = fmt::format("the bridge on {} may have gone on without the others", record.bridge->log.host);
-  } else {
-    last.is_proven = true;
-  }
-  return last;
+std::optional<Service> service_of(const std::optional<control::PrimaryReport>& primary) {
+  using enum Service;
+  if (!primary) return std::nullopt;
+  if (primary->ended || primary->state >= control::State::kUnprotected) return kReleasing;
+  return primary->state == control::State::kHolding ? kHolding : kDown;
 }
 
 }  // namespace
 
-void Evidence::add(const std::string& address, const Result<control::HostReport>& report,
-                   protocol::WorkloadId workload) {
-  if (!report) return void(silent.insert(address));
-  answered.insert(report->host.name);
-  places.emplace(report->host.name, address);
-  if (!report->can_fence) outdated.insert(report->host.name);
-  std::ranges::copy_if(report->copies, std::back_inserter(copies),
-                       [&](const CopyReport& copy) { return copy.record.spec.id == workload; });
-  for (const protocol::Stretch& stretch : report->stopgaps) {
-    if (stretch.workload == workload) stopgaps.emplace_back(stretch).address = address;
+CopyAnswer answer_in(const control::CopyReport& report) {
+  return {
+      .member = report.member,
+      .record = report.record,
+      .term = report.term,
+      .index = report.index,
+      .epoch = report.epoch,
+      .complete = report.complete,
+      .progress = report.progress,
+      .primary = service_of(report.primary),
+      .problem = report.problem,
+      .follows = report.follows,
+      .spec = report.spec,
+      .complete_at = report.complete_at,
+      .crashed_lately = report.crashed_lately,
+      .awaited = report.awaited,
+      .whole = report.whole,
+      .end = report.primary && report.primary->ended ? std::optional(report.primary->reason) : std::nullopt};
+}
+
+void add_report(Evidence& evidence, const std::string& address, const Result<control::HostReport>& report,
+                protocol::WorkloadId workload) {
+  if (!report) return void(evidence.silent.insert(address));
+  evidence.answered.insert(report->host.name);
+  evidence.places.emplace(report->host.name, address);
+  if (!report->can_fence) evidence.outdated.insert(report->host.name);
+  for (const control::CopyReport& copy : report->copies) {
+    if (copy.record.spec.id == workload) evidence.copies.push_back(answer_in(copy));
   }
-  for (const control::StuckCopy& copy : report->stuck) stuck.insert(copy.id);
+  for (const protocol::Stretch& stretch : report->stopgaps) {
+    if (stretch.workload == workload) evidence.stopgaps.emplace_back(stretch).address = address;
+  }
+  for (const control::StuckCopy& copy : report->stuck) evidence.stuck.insert(copy.id);
   for (const Record& record : report->last_records) {
-    if (record.spec.id == workload) last_records[report->host.name] = record;
+    if (record.spec.id == workload) evidence.last_records[report->host.name] = record;
   }
   for (const control::UnusableCopy& copy : report->unusable) {
     const std::optional<Record>& record = copy.record;
     if (!record || record->spec.id != workload || record->version == 0 || record->has_notaries()) continue;
-    Record& known = last_records.try_emplace(report->host.name, *record).first->second;
+    Record& known = evidence.last_records.try_emplace(report->host.name, *record).first->second;
     if (is_later(*record, known)) known = *record;
   }
   for (const control::OldNote& note : report->old_notes) {
-    if (note.workload == workload) old_notes.emplace(report->host.name, note);
+    if (note.workload == workload) evidence.old_notes.emplace(report->host.name, note);
   }
-}
-
-// Notes and floors end epochs, so it makes no difference to them whether that entry does.
-void Evidence::on_extended(const protocol::Member& witness, const protocol::Mark& last) {
-  for (CopyReport& copy : copies) {
-    if (copy.member != witness || copy.whole >= last) continue;
-    if (copy.complete_at > last.index) continue;
-    extended_from.try_emplace(witness.id, copy.whole.value_or(protocol::Mark()));
-    copy.complete = true;
-    copy.complete_at.reset();
-    copy.whole = last;
-    copy.index = last.index;
-    copy.term = std::max(copy.term, last.term);
-  }
-}
-
-std::vector<const Record*> Evidence::hosts_records() const {
-  std::vector<const Record*> records;
-  records.reserve(copies.size() + last_records.size() + notaries.size());
-  for (const CopyReport& copy : copies) records.push_back(&copy.record);
-  for (const auto& [host, record] : last_records) records.push_back(&record);
-  for (const NotaryAnswer& answer : notaries) {
-    if (answer.entry.record && answer.entry.is_sealed) records.push_back(&*answer.entry.record);
-  }
-  return records;
-}
-
-std::vector<const Record*> Evidence::all_records() const {
-  std::vector<const Record*> records = hosts_records();
-  if (stored) records.push_back(&*stored);
-  for (const NotaryAnswer& answer : notaries) {
-    if (answer.entry.record && !answer.entry.is_sealed) records.push_back(&*answer.entry.record);
-  }
-  return records;
-}
-
-bool Evidence::knows_deletion() const {
-  return std::ranges::any_of(notaries, [](const NotaryAnswer& answer) { return answer.entry.is_deleted; });
-}
-
-const Record* Evidence::newest_sealed() const { return highest_with_notaries(hosts_records()); }
-
-protocol::Mark Evidence::last_note(const Record& record) const {
-  protocol::Mark note = progress_in(record.floor) == 0 ? record.floor : protocol::Mark();
-  for (const NotaryAnswer& answer : notaries) {
-    if (answer.entry.note_generation == generation_of(record)) note = std::max(note, answer.entry.note);
-  }
-  return note;
-}
-
-// The most advanced, if a data folder was copied.
-const CopyReport* Evidence::find_copy(protocol::CopyId id) const {
-  const auto found = std::ranges::max_element(copies, {}, [&](const CopyReport& copy) {
-    return std::tuple(copy.member.id == id, copy.term, copy.index);
-  });
-  return found == copies.end() || found->member.id != id ? nullptr : &*found;
-}
-
-bool Evidence::is_silent(const protocol::Member& member) const {
-  return stuck.contains(member.id) || (silent.contains(member.address) && find_copy(member.id) == nullptr);
-}
-
-bool Evidence::is_running(const Record& record, control::State at_least) const {
-  const CopyReport* copy = find_copy(record.primary.id);
-  return copy != nullptr && copy->primary && copy->term == record.term &&
-         (copy->primary->state >= at_least || copy->primary->ended);
-}
-
-LastRecord find_last_record(const Evidence& evidence) {
-  const Record* highest = highest_with_notaries(evidence.all_records());
-  LastRecord last = highest != nullptr ? ask_notaries(evidence, *highest) : ask_members(evidence);
-  if (last.record.has_notaries() && evidence.stored && are_forks(*evidence.stored, last.record)) {
-    last.is_proven = false;
-    last.doubt = "etcd went back before it had notaries, and it has since gone two ways";
-  }
-  if (!evidence.knows_deletion()) return last;
-  return {.record = std::move(last.record), .doubt = "it was deleted", .is_deleted = true};
-}
-
-Result<> check_stopped(const Evidence& evidence) {
-  if (evidence.roll.empty()) return fail("{}", protocol::kIsUnopened);
-  if (evidence.outdated.empty()) return {};
-  return fail("it may still run without notaries, so upgrade ccr on {} first",
-              fmt::join(evidence.outdated, ", "));
-}
-
-Result<uint64_t> call_roll(const Evidence& evidence, const Record& last) {
-  CCR_TRY(check_stopped(evidence));
-  std::set<std::string> absent = evidence.roll;
-  std::erase_if(absent, [&](const std::string& host) { return evidence.answered.contains(host); });
-  if (!absent.empty())
-    return fail("it waits for {}, where it may have gone on without the others", fmt::join(absent, ", "));
-
-  std::set<std::string> unlisted = evidence.answered;
-  std::set<std::string> renamed;
-  const std::vector<protocol::HostAnswer> answers = hosts_answers(evidence);
-  for (const Record* record : evidence.all_records()) {
-    for (const protocol::Member& member : members_and_bridge(*record)) {
-      const auto has_its_disk = [&](const protocol::HostAnswer& answer) {
-        return answer.host != member.host && std::ranges::count(answer.copies, member.id) > 0;
-      };
-      (std::ranges::any_of(answers, has_its_disk) ? renamed : unlisted).insert(member.host);
-    }
-  }
-  std::erase_if(unlisted, [&](const std::string& host) {
-    return evidence.roll.contains(host) || renamed.contains(host);
-  });
-  if (!unlisted.empty()) return fail("--hosts leaves out {}", fmt::join(unlisted, ", "));
-
-  uint64_t progress = evidence.stored && evidence.stored->generation == last.generation ? evidence.floor : 0;
-  for (const auto& [host, note] : evidence.old_notes) {
-    if (note.generation == last.generation) progress = std::max(progress, note.progress);
-  }
-  return progress;
-}
-
-std::string describe_awaited_notaries(const std::vector<std::string>& hosts) {
-  return fmt::format("too few of its notaries answer with their disks, so it waits for {}",
-                     fmt::join(hosts, ", "));
 }
 
 }  // namespace ccr::cli

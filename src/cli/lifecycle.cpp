@@ -10,7 +10,6 @@
 #include "cli/cases.h"
 #include "cli/cpu_flags.h"
 #include "cli/disk_checks.h"
-#include "cli/fence.h"
 #include "cli/jobs.h"
 #include "cli/lost.h"
 #include "cli/named_hosts.h"
@@ -19,6 +18,7 @@
 #include "cli/versions.h"
 #include "directory/files_notes.h"
 #include "notary/cluster_version.h"
+#include "protocol/recovery/fence.h"
 
 namespace ccr::cli {
 namespace {
@@ -200,7 +200,7 @@ Result<> await_removal(const Cluster& cluster, const Spec& spec, const protocol:
     if (!CCR_TRY(releases[index])) silent.insert(addresses[index]);
   }
   const auto is_silent = [&](const protocol::Member& member) { return silent.contains(member.address); };
-  const std::vector<protocol::Member> needed = copies_needed_by(last);
+  const std::vector<protocol::Member> needed = protocol::recovery::copies_needed_by(last);
   if (!needed.empty() && std::ranges::all_of(needed, is_silent))
     return fail("neither its primary on {} nor a replica was seen to stop", last.primary.host);
   return await_gateways(cluster, spec, false);

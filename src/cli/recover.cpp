@@ -34,7 +34,7 @@ tl::unexpected<Error> overtaken() {
 
 // A primary that was just restored may yet find that its witness went back.
 Result<> outwait_vetting(const Cluster& cluster, const Case& found, const protocol::Record& last) {
-  if (last.settled || found.evidence.is_running(last, control::State::kUnprotected)) return {};
+  if (last.settled || found.evidence.is_running(last, Service::kReleasing)) return {};
   for (const Time limit = Clock::now() + kVettingLimit; Clock::now() < limit;) {
     const WorkloadStatus status = CCR_TRY(status_of(cluster, found.spec));
     if (status.is_releasing() || status.record.settled) break;
@@ -86,7 +86,8 @@ Result<> write_record(const Cluster& cluster, const Case& found, Recovery plan) 
   protocol::Record& record = plan.record;
   if (plan.kind == Recovery::Kind::kForced) {
     const auto unix_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
-    start_generation(record, CCR_TRY(cluster.notaries->choose_notaries(record)), unix_ms, random_id());
+    protocol::recovery::start_generation(record, CCR_TRY(cluster.notaries->choose_notaries(record)), unix_ms,
+                                         random_id());
   } else if (!plan.parent.has_notaries()) {
     record.sealers = record.notaries = CCR_TRY(cluster.notaries->choose_notaries(plan.parent));
   }
@@ -262,9 +263,9 @@ class RecoverCommand : public ClusterCommand {
       CCR_TRY(outwait_vetting(cluster, found, plan.parent));
       const directory::Outlook safe{generation_of(plan.parent), true};
       if (dry_run_ && force_) CCR_TRY(write_dry_run(*cluster.directory, found.spec.id, safe));
-      const control::CopyReport* primary = found.evidence.find_copy(plan.parent.primary.id);
-      if (primary != nullptr && primary->primary && primary->primary->ended) {
-        say("{} needs no recovery, but {}", name, primary->primary->reason);
+      const CopyAnswer* primary = found.evidence.find_copy(plan.parent.primary.id);
+      if (primary != nullptr && primary->end) {
+        say("{} needs no recovery, but {}", name, *primary->end);
       } else {
         say("{} is running, and needs no recovery", name);
       }
@@ -275,7 +276,7 @@ class RecoverCommand : public ClusterCommand {
                             !plan.parent.is_suspended() && beaten.empty();
     if (is_unaided_ && !is_routine) return fail("that takes `ccr recover {}`", name);
     if (plan.kind == Recovery::Kind::kForced && all_ &&
-        found.evidence.is_running(plan.parent, control::State::kUnprotected))
+        found.evidence.is_running(plan.parent, Service::kReleasing))
       return fail("{}; it still serves, so --force resets its clients only if you name it", plan.doubt);
     if (!plan.parent.has_notaries()) CCR_TRY(check_room_to_open(cluster, plan.record));
     const directory::Outlook outlook{generation_of(plan.parent), plan.kind != Recovery::Kind::kForced,
@@ -295,7 +296,8 @@ class RecoverCommand : public ClusterCommand {
 
   Result<> carry_out(const Cluster& cluster, const Case& found, Recovery plan) const {
     const std::string& name = found.spec.name;
-    const bool had_bad_timer = was_stopped_by_timer(plan.parent) && plan.kind != Recovery::Kind::kPutBack;
+    const bool had_bad_timer =
+        protocol::recovery::was_stopped_by_timer(plan.parent) && plan.kind != Recovery::Kind::kPutBack;
     std::string outcome = describe(plan);
     if (had_bad_timer) {
       outcome +=

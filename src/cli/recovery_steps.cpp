@@ -2,8 +2,8 @@
 
 #include "base/json.h"
 #include "cli/backup_link.h"
-#include "cli/best_copy.h"
 #include "cli/terminal.h"
+#include "protocol/recovery/best_copy.h"
 
 namespace ccr::cli {
 namespace {
@@ -37,10 +37,10 @@ Result<Mark> extend(const Cluster& cluster, const control::Extension& request) {
 }
 
 // What is left of a bridge stands in for it, if it still goes further than its witness.
-void add_salvaged(Evidence& evidence, protocol::CopyId damaged, const control::CopyReport& saved) {
+void add_salvaged(Evidence& evidence, protocol::CopyId damaged, const CopyAnswer& saved) {
   const auto stand_in = [&](protocol::Record& record) {
     if (!record.bridge || record.bridge->log.id != damaged) return;
-    const auto is_as_far = [&](const control::CopyReport& copy) {
+    const auto is_as_far = [&](const CopyAnswer& copy) {
       return copy.member.id == record.bridge->witness.id && copy.index >= saved.index;
     };
     if (std::ranges::any_of(evidence.copies, is_as_far)) return;
@@ -49,11 +49,11 @@ void add_salvaged(Evidence& evidence, protocol::CopyId damaged, const control::C
   };
   evidence.copies.push_back(saved);
   if (evidence.stored) stand_in(*evidence.stored);
-  for (control::CopyReport& copy : evidence.copies) stand_in(copy.record);
+  for (CopyAnswer& copy : evidence.copies) stand_in(copy.record);
 }
 
 // No host has that copy yet, so the logs are checked against it only by the real run.
-void extend_salvaged(Evidence& evidence, const control::CopyReport& saved, Repairs& repairs) {
+void extend_salvaged(Evidence& evidence, const CopyAnswer& saved, Repairs& repairs) {
   for (control::Extension& request : plan_extensions(evidence, true)) {
     if (request.witness != saved.member) continue;
     const Mark end = mark_of(saved);
@@ -75,8 +75,8 @@ void rehearse_salvages(const Cluster& cluster, Case& found, bool force, Repairs&
     if (const Result<control::CopyReport> saved = cluster.host(address).salvage(copy.id, false)) {
       repairs.findings += fmt::format(", and epoch {} is its last that checks out", saved->epoch);
       repairs.salvages.push_back({address, copy.id, *saved});
-      add_salvaged(found.evidence, copy.id, *saved);
-      extend_salvaged(found.evidence, *saved, repairs);
+      add_salvaged(found.evidence, copy.id, answer_in(*saved));
+      extend_salvaged(found.evidence, answer_in(*saved), repairs);
     } else if (saved.error().code == 0) {
       repairs.findings += fmt::format(", and no epoch of it checks out ({})", saved.error().message);
     } else {

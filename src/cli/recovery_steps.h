@@ -2,9 +2,12 @@
 #pragma once
 
 #include "cli/cases.h"
-#include "cli/fence.h"
+#include "control/extension.h"
+#include "protocol/recovery/fence.h"
 
 namespace ccr::cli {
+
+using protocol::recovery::Fence;
 
 struct Salvage {
   std::string address;

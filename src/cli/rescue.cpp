@@ -3,11 +3,11 @@
 #include "backup/first_checkpoint.h"
 #include "base/json.h"
 #include "cli/backup_link.h"
-#include "cli/best_copy.h"
 #include "cli/lifecycle.h"
 #include "cli/recovery_steps.h"
 #include "cli/restore.h"
 #include "cli/terminal.h"
+#include "protocol/recovery/best_copy.h"
 
 namespace ccr::cli {
 namespace {
@@ -71,7 +71,7 @@ Result<> rescue(const Cluster& cluster, Case found, const Rescue& wish) {
   for (const std::string& gap : std::set{found.unreached, found.withheld}) {
     if (!gap.empty()) note("warning: there may be a better copy, since " + gap);
   }
-  const BestCopy best = CCR_TRY(choose_copy(found.evidence, wish.side));
+  const protocol::recovery::BestCopy best = CCR_TRY(choose_copy(found.evidence, wish.side));
   const std::string origin =
       fmt::format("from the copy of {} on {}: {}", found.spec.name, best.member.host, best.loss);
   const Evidence& evidence = found.evidence;

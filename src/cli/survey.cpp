@@ -94,7 +94,7 @@ void add_awaited_by_copies(WorkloadStatus& status, const Evidence& evidence) {
   bool has_replica = false;
   for (const protocol::Member& member : members_and_bridge(status.record)) {
     if (status.record.has_replica(member.id) && evidence.is_silent(member)) silent.push_back(member.host);
-    const control::CopyReport* copy = evidence.find_copy(member.id);
+    const CopyAnswer* copy = evidence.find_copy(member.id);
     if (copy == nullptr) continue;
     add_awaited(status, copy->awaited);
     has_replica |= copy->complete && status.record.has_replica(member.id);
@@ -146,7 +146,7 @@ bool Survey::extend(const Cluster& cluster, std::set<std::string> hosts, std::se
 
 Evidence Survey::evidence_of(protocol::WorkloadId workload, std::optional<protocol::Record> stored) const {
   Evidence evidence{.stored = std::move(stored)};
-  for (const auto& [address, report] : reports) evidence.add(address, report, workload);
+  for (const auto& [address, report] : reports) add_report(evidence, address, report, workload);
   for (const auto& [address, held] : notaries) {
     if (held && held->entries.contains(workload))
       evidence.notaries.push_back({held->notary, held->entries.at(workload), held->can_write});

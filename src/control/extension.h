@@ -1,7 +1,7 @@
 // How `ccr recover` has a witness take entries from stopgap logs (W6). See docs/formats/stopgap.md.
 #pragma once
 
-#include "protocol/replication/stretch.h"
+#include "protocol/recovery/extension.h"
 
 namespace ccr::control {
 
@@ -10,15 +10,11 @@ inline constexpr std::string_view kStopgapPurpose = "stopgap";  // and of that h
 // With this one the copy, which may be a standby, stays as it is. The command gets it, and those entries.
 inline constexpr std::string_view kRescuePurpose = "rescue";
 
-struct Extension {
-  protocol::Member witness;
-  std::vector<protocol::Stretch> stretches;
-  protocol::Mark least;          // unless they lead this far, the witness stays as it is
-  bool dry_run = false;          // it fetches and checks the entries, and stores none
-  protocol::Index released = 0;  // no history that goes on lacks those up to here, so they may be merged
-};
-
-void to_json(nlohmann::json& json, const Extension& extension);
-void from_json(const nlohmann::json& json, Extension& extension);
+using protocol::recovery::Extension;
 
 }  // namespace ccr::control
+
+namespace ccr::protocol::recovery {
+void to_json(nlohmann::json& json, const Extension& extension);
+void from_json(const nlohmann::json& json, Extension& extension);
+}  // namespace ccr::protocol::recovery

@@ -5,6 +5,13 @@
 #include "base/json.h"
 #include "control/extension.h"
 
+namespace ccr::protocol {
+CCR_JSON_FIELDS(OldNote, workload, author, generation, term, progress)
+}
+namespace ccr::protocol::recovery {
+CCR_JSON_FIELDS(Extension, witness, stretches, least, dry_run, released)
+}
+
 namespace ccr::control {
 
 namespace {
@@ -51,11 +58,9 @@ CCR_JSON_FIELDS(CopyReport, member, record, term, index, epoch, complete, progre
 CCR_JSON_FIELDS(StuckCopy, id, workload)
 CCR_JSON_FIELDS(UnusableCopy, id, host, path, problem, record)
 CCR_JSON_FIELDS(Cores, idle, stolen_share)
-CCR_JSON_FIELDS(OldNote, workload, author, generation, term, progress)
 CCR_JSON_FIELDS(HostReport, host, copies, stuck, unusable, stopgaps, last_records, old_notes, cores,
                 is_reading_stopgaps, unreadable_stopgaps, stopgap_files, can_fence, doubts_restarts,
                 disk_shortfall)
-CCR_JSON_FIELDS(Extension, witness, stretches, least, dry_run, released)
 CCR_JSON_FIELDS(CopyDigest, host, role, digest, error)
 CCR_JSON_FIELDS(Verification, epoch, copies)
 CCR_JSON_FIELDS(LogText, text, next_offset, seconds)

@@ -203,14 +203,7 @@ struct Cores {
   double stolen_share = 0;  // of the time for which they wanted to run, or of one core if that is more
 };
 
-// How far a primary or standby of a legacy record knew replies to have gone.
-struct OldNote {
-  protocol::WorkloadId workload = 0;
-  protocol::CopyId author = 0;
-  uint64_t generation = 0;
-  protocol::Term term = 0;
-  uint64_t progress = 0;
-};
+using protocol::OldNote;
 
 struct HostReport {
   directory::HostInfo host;

@@ -5,19 +5,9 @@
 
 #include "cli/local_cluster.h"
 #include "directory/directory.h"
+#include "tests/base/results.h"
 
 namespace ccr::testing {
-
-template <typename T>
-T must(Result<T> result) {
-  if (!result) throw std::runtime_error(result.error().message);
-  return take_value(result);
-}
-
-template <typename T>
-std::string error_of(const Result<T>& result) {
-  return result ? "" : result.error().message;
-}
 
 bool eventually(const std::function<bool()>& condition);  // gives up after a minute
 

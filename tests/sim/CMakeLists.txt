@@ -1,8 +1,6 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 list(FILTER sources EXCLUDE REGEX "(main|_test)\\.cpp$")
-add_library(ccr_simulator OBJECT ${sources} ${PROJECT_SOURCE_DIR}/src/cli/recovery.cpp
-            ${PROJECT_SOURCE_DIR}/src/cli/evidence.cpp ${PROJECT_SOURCE_DIR}/src/cli/best_copy.cpp
-            ${PROJECT_SOURCE_DIR}/src/cli/fence.cpp
+add_library(ccr_simulator OBJECT ${sources}
             ${PROJECT_SOURCE_DIR}/src/copy/shared_link.cpp)
 target_link_libraries(ccr_simulator PUBLIC ccr_options ccr_protocol ccr_witness tcp_stand_in)
 

@@ -1,14 +1,16 @@
 #include "tests/sim/recovery.h"
 
-#include "cli/fence.h"
-#include "cli/recovery.h"
+#include "protocol/recovery/fence.h"
+#include "protocol/recovery/plan.h"
 
 namespace ccr::sim {
 namespace {
 
-control::CopyReport report_of(Copy& copy) {
+namespace recovery = protocol::recovery;
+
+recovery::CopyAnswer report_of(Copy& copy) {
   Node& node = copy.node();
-  control::CopyReport report{
+  recovery::CopyAnswer report{
       .member = node.self(), .record = node.record(), .problem = node.problem(), .awaited = node.awaited()};
   const auto describe = [&](const Log& log) {
     report.index = log.last().index;
@@ -19,7 +21,7 @@ control::CopyReport report_of(Copy& copy) {
     describe(primary->log());
     report.term = primary->term();
     report.complete = true;
-    report.primary = {.state = holds ? control::State::kHolding : control::State::kUnprotected};
+    report.primary = holds ? recovery::Service::kHolding : recovery::Service::kReleasing;
   } else if (const Replica* replica = node.replica()) {
     if (replica->holding()) describe(replica->holding()->log);
     report.term = replica->term();
@@ -32,9 +34,9 @@ control::CopyReport report_of(Copy& copy) {
   return report;
 }
 
-cli::Evidence gather_evidence(Cluster& cluster) {
+recovery::Evidence gather_evidence(Cluster& cluster) {
   const Lookup& stored = cluster.etcd.state();
-  cli::Evidence evidence{.predates_restore = stored.predates_restore(), .floor = stored.floor};
+  recovery::Evidence evidence{.predates_restore = stored.predates_restore(), .floor = stored.floor};
   if (stored.state == Lookup::State::kFound) evidence.stored = stored.record;
   for (const auto& [id, listener] : cluster.switchboard.listeners) {
     if (!listener->machine().paused()) evidence.copies.push_back(report_of(*cluster.find(id)));
@@ -59,7 +61,7 @@ cli::Evidence gather_evidence(Cluster& cluster) {
       evidence.stopgaps.emplace_back(stretch).address = name;
     if (host->last_record) evidence.last_records[name] = *host->last_record;
     if (const auto& [generation, term, progress] = host->note; term != 0)
-      evidence.old_notes.emplace(name, control::OldNote{0, 0, generation, term, progress});
+      evidence.old_notes.emplace(name, protocol::OldNote{0, 0, generation, term, progress});
   }
   return evidence;
 }
@@ -80,7 +82,7 @@ void write_and_seal(Cluster& cluster, const Record& record, int64_t revision) {
 }
 
 // The real command waits for each disk.
-Result<> raise_fence(Cluster& cluster, const cli::Evidence& evidence) {
+Result<> raise_fence(Cluster& cluster, const recovery::Evidence& evidence) {
   const auto promise = [&](const Notary& to, const PromiseRequest& request) -> Result<Signature> {
     NotaryState& notary = cluster.host_named(to.host).notary;
     if (to.disk != notary.disk.id) return Signature{Signature::Verdict::kSigned, to.disk, to.boot};
@@ -89,24 +91,24 @@ Result<> raise_fence(Cluster& cluster, const cli::Evidence& evidence) {
     return Signature{verdict, notary.disk.id, notary.boot};
   };
   const auto stop = [&](const Member& copy, Term term) { return cluster.find(copy.id)->node().fence(term); };
-  return CCR_TRY(cli::Fence::plan(evidence)).raise(promise, stop);
+  return CCR_TRY(recovery::Fence::plan(evidence)).raise(promise, stop);
 }
 
 }  // namespace
 
 bool recover(Cluster& cluster, bool force, const std::vector<Notary>& stand_ins) {
-  using enum cli::Recovery::Kind;
-  cli::Evidence evidence = gather_evidence(cluster);
+  using enum recovery::Recovery::Kind;
+  recovery::Evidence evidence = gather_evidence(cluster);
   for (const Notary& notary : stand_ins) evidence.notaries.push_back({notary});
   if (evidence.is_empty()) return false;
-  std::vector<control::Extension> extensions;
-  if (!cli::plan_recovery(evidence, false)) extensions = cli::plan_extensions(evidence, force);
-  for (control::Extension& request : extensions) {
+  std::vector<recovery::Extension> extensions;
+  if (!recovery::plan_recovery(evidence, false)) extensions = recovery::plan_extensions(evidence, force);
+  for (recovery::Extension& request : extensions) {
     request.least = cluster.find(request.witness.id)->extend(request);
     evidence.on_extended(request.witness, request.least);
   }
-  std::erase_if(extensions, [](const control::Extension& request) { return request.least == Mark(); });
-  Result<cli::Recovery> plan = cli::plan_recovery(evidence, force);
+  std::erase_if(extensions, [](const recovery::Extension& request) { return request.least == Mark(); });
+  Result<recovery::Recovery> plan = recovery::plan_recovery(evidence, force);
   cluster.world.trace("ccr recover{}: {}", force ? " --force" : "", plan ? "planned" : plan.error().message);
   if (!plan) return false;
   const int64_t revision = cluster.etcd.state().revision;
@@ -114,14 +116,14 @@ bool recover(Cluster& cluster, bool force, const std::vector<Notary>& stand_ins)
     cluster.world.trace("ccr recover --force: {}", fenced.error().message);
     return false;
   }
-  for (const control::Extension& request : cli::needed_extensions(evidence, *plan, extensions)) {
+  for (const recovery::Extension& request : recovery::needed_extensions(evidence, *plan, extensions)) {
     if (cluster.find(request.witness.id)->extend(request) < request.least) return false;
   }
   if (plan->kind == kForced) {
     std::vector<Notary> notaries = cluster.notaries.first_list(plan->record);
     if (notaries.empty()) return false;
-    cli::start_generation(plan->record, std::move(notaries), cluster.console.clock().time_since_epoch() / 1ms,
-                          cluster.new_id());
+    recovery::start_generation(plan->record, std::move(notaries),
+                               cluster.console.clock().time_since_epoch() / 1ms, cluster.new_id());
   }
   if (plan->kind == kForced && plan->parent.has_notaries()) {
     cluster.world.after(kLeaseOutwait, [&cluster, record = plan->record, revision] {

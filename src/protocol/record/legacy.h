@@ -57,4 +57,13 @@ bool are_forks(const Record& one, const Record& other);
 // has gone back. It halts the workload until `ccr recover`. Nothing if `known` can simply be put back.
 std::optional<Record> objection(const Record& known, const Record& stored);
 
+// How far a primary or standby of a legacy record knew replies to have gone.
+struct OldNote {
+  WorkloadId workload = 0;
+  CopyId author = 0;
+  uint64_t generation = 0;
+  Term term = 0;
+  uint64_t progress = 0;
+};
+
 }  // namespace ccr::protocol

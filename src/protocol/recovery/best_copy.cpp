@@ -1,4 +1,4 @@
-#include "cli/best_copy.h"
+#include "protocol/recovery/best_copy.h"
 
 #include <algorithm>
 #include <tuple>
@@ -8,14 +8,10 @@
 #include "protocol/record/outdone.h"
 #include "protocol/replication/handback.h"
 
-namespace ccr::cli {
+namespace ccr::protocol::recovery {
 namespace {
 
-using control::CopyReport;
-using protocol::Record;
-using protocol::Role;
-
-bool is_spoilt(const CopyReport& bridge) { return bridge.problem.starts_with(protocol::kHandbackFailed); }
+bool is_spoilt(const CopyAnswer& bridge) { return bridge.problem.starts_with(kHandbackFailed); }
 
 // So have those of two forced recoveries that did not see each other.
 bool have_parted(const Record& one, const Record& other) {
@@ -45,7 +41,7 @@ std::optional<Fork> find_fork(const Evidence& evidence, uint64_t generation) {
 // The whole copies that have parted from that record.
 std::vector<std::string> describe_forks_of(const Evidence& evidence, const Record& record) {
   std::vector<std::string> copies;
-  for (const CopyReport& copy : evidence.copies) {
+  for (const CopyAnswer& copy : evidence.copies) {
     if (copy.complete && have_parted(copy.record, record))
       copies.push_back(fmt::format("{} (term {}, epoch {})", copy.member.host, copy.term, copy.epoch));
   }
@@ -54,7 +50,7 @@ std::vector<std::string> describe_forks_of(const Evidence& evidence, const Recor
 
 // The handback checks that the two share a history. A witness's later term speaks against that, unless it
 // came of a handback, or of a restore that was refused.
-bool can_extend(const Record& record, const CopyReport& bridge, const CopyReport& copy) {
+bool can_extend(const Record& record, const CopyAnswer& bridge, const CopyAnswer& copy) {
   if (!bridge.follows || is_spoilt(bridge) || copy.member.role != Role::kWitness) return false;
   if (bridge.index < copy.complete_at) return false;
   if (copy.index < *bridge.follows) return false;
@@ -67,12 +63,12 @@ bool can_extend(const Record& record, const CopyReport& bridge, const CopyReport
 // Every bridge counts: a mirror is named only once its original fails, and a handback unnames even a stale
 // one.
 std::vector<Source> find_sources(const Evidence& evidence, const Record& record) {
-  const CopyReport* named = usable_bridge(evidence, record);
+  const CopyAnswer* named = usable_bridge(evidence, record);
   std::vector<Source> sources;
-  for (const CopyReport& copy : evidence.copies) {
+  for (const CopyAnswer& copy : evidence.copies) {
     if (!copy.complete && !copy.complete_at) continue;
     const size_t before = sources.size();
-    for (const CopyReport& bridge : evidence.copies) {
+    for (const CopyAnswer& bridge : evidence.copies) {
       const bool is_recorded = &bridge == named && copy.member.id == record.bridge->witness.id;
       if (is_recorded || can_extend(record, bridge, copy)) sources.push_back({&copy, &bridge});
     }
@@ -82,9 +78,9 @@ std::vector<Source> find_sources(const Evidence& evidence, const Record& record)
 }
 
 // It may lose its image as it is stopped, and a replica that still follows it has all that it has released.
-bool is_needless_primary(const Evidence& evidence, const CopyReport& copy) {
-  const auto follows = [&](const protocol::Member& member) {
-    const CopyReport* replica = evidence.find_copy(member.id);
+bool is_needless_primary(const Evidence& evidence, const CopyAnswer& copy) {
+  const auto follows = [&](const Member& member) {
+    const CopyAnswer* replica = evidence.find_copy(member.id);
     return replica != nullptr && replica->complete && replica->member.boot == member.boot &&
            mark_of(*replica).term == copy.term;
   };
@@ -94,7 +90,7 @@ bool is_needless_primary(const Evidence& evidence, const CopyReport& copy) {
 
 // Hosts report at different moments, and replies may flow until the fence. Only such a copy is sure to get
 // them, whatever its report says.
-bool gets_every_reply(const Evidence& evidence, const Record& last, const CopyReport& copy) {
+bool gets_every_reply(const Evidence& evidence, const Record& last, const CopyAnswer& copy) {
   const auto awaits_it = [&](const Record* record) {
     return rank_of(*record) < rank_of(last) || std::ranges::count(record->replicas, copy.member) > 0 ||
            (copy.primary && record->primary.id == copy.member.id);
@@ -105,11 +101,11 @@ bool gets_every_reply(const Evidence& evidence, const Record& last, const CopyRe
 
 // The record whose generation its entries are of. A copy that force has outdone takes the new record, and
 // keeps the old entries.
-const Record& origin_of(const CopyReport& copy, const Record& last, const std::vector<Source>& sources) {
+const Record& origin_of(const CopyAnswer& copy, const Record& last, const std::vector<Source>& sources) {
   const Record* origin = copy.record.version == 0 && last.names(copy.member.id) ? &last : &copy.record;
-  if (mark_of(copy).term + protocol::kForcedMargin > origin->term) return *origin;
+  if (mark_of(copy).term + kForcedMargin > origin->term) return *origin;
   for (const Source& source : sources) {
-    const CopyReport& other = source.end();
+    const CopyAnswer& other = source.end();
     if (other.record.version != 0 && mark_of(other).term >= mark_of(copy).term &&
         generation_of(other.record) < generation_of(*origin))
       origin = &other.record;
@@ -119,21 +115,21 @@ const Record& origin_of(const CopyReport& copy, const Record& last, const std::v
 
 }  // namespace
 
-bool stems_from_rollback(const Record& last, const CopyReport& copy) {
+bool stems_from_rollback(const Record& last, const CopyAnswer& copy) {
   return (last.distrusted != 0 || last.replies_lost) && copy.whole && copy.whole->term >= last.term;
 }
 
-const CopyReport* usable_bridge(const Evidence& evidence, const Record& record) {
+const CopyAnswer* usable_bridge(const Evidence& evidence, const Record& record) {
   if (!record.bridge) return nullptr;
-  const CopyReport* log = evidence.find_copy(record.bridge->log.id);
-  const CopyReport* witness = evidence.find_copy(record.bridge->witness.id);
+  const CopyAnswer* log = evidence.find_copy(record.bridge->log.id);
+  const CopyAnswer* witness = evidence.find_copy(record.bridge->witness.id);
   const bool are_whole = log != nullptr && !is_spoilt(*log) && witness != nullptr && witness->complete;
   return are_whole ? log : nullptr;
 }
 
 std::string describe_spoilt_bridges(const Evidence& evidence) {
   std::string text;
-  for (const CopyReport& copy : evidence.copies) {
+  for (const CopyAnswer& copy : evidence.copies) {
     if (!is_spoilt(copy)) continue;
     text += fmt::format("; the bridge on {} may hold later replies, and is passed over ({})",
                         copy.member.host, copy.problem);
@@ -154,7 +150,7 @@ Result<Evidence> keep_side(Evidence evidence, const Record& last, const std::str
   const std::vector<std::string> first = describe_forks_of(evidence, *fork->other);
   const std::vector<std::string> second = describe_forks_of(evidence, *fork->one);
   if (side.empty() && (first.empty() || second.empty())) return evidence;
-  const auto chosen = std::ranges::find_if(evidence.copies, [&](const CopyReport& copy) {
+  const auto chosen = std::ranges::find_if(evidence.copies, [&](const CopyAnswer& copy) {
     return copy.member.host == side && copy.complete &&
            (have_parted(copy.record, *fork->one) || have_parted(copy.record, *fork->other));
   });
@@ -165,7 +161,7 @@ Result<Evidence> keep_side(Evidence evidence, const Record& last, const std::str
         fmt::join(first, ", "), fmt::join(second, ", "));
   }
   std::erase_if(evidence.copies,
-                [kept = chosen->record](const CopyReport& copy) { return have_parted(copy.record, kept); });
+                [kept = chosen->record](const CopyAnswer& copy) { return have_parted(copy.record, kept); });
   return evidence;
 }
 
@@ -182,14 +178,14 @@ Result<Source> most_advanced_source(const Evidence& evidence, const Record& last
            });
   };
   // A refused term began from an older history, which can be of this term at best.
-  protocol::Term sound_term = std::min(evidence.last_note(last).term, last.term - 1);
+  Term sound_term = std::min(evidence.last_note(last).term, last.term - 1);
   for (const Source& source : sources) {
     if (!stems_from_rollback(last, source.end()))
       sound_term = std::max(sound_term, mark_of(source.end()).term);
   }
   return std::ranges::max(sources, {}, [&](const Source& source) {
-    const CopyReport& end = source.end();
-    protocol::Mark mark = mark_of(end);
+    const CopyAnswer& end = source.end();
+    Mark mark = mark_of(end);
     if (stems_from_rollback(last, end)) mark.term = sound_term;
     // An upgrade that was only rehearsed, or failed, leaves whole copies with the term and index of real
     // ones.
@@ -203,10 +199,10 @@ Result<Source> most_advanced_source(const Evidence& evidence, const Record& last
 }
 
 // A bridge and its witness are of use only together, so neither counts without the other.
-std::vector<protocol::CopyId> find_outdone(const Evidence& evidence, const Record& last, const Source& best) {
+std::vector<CopyId> find_outdone(const Evidence& evidence, const Record& last, const Source& best) {
   if (stems_from_rollback(last, best.end())) return {};
-  std::set<protocol::CopyId> ids;
-  const auto add = [&](const CopyReport& copy) {
+  std::set<CopyId> ids;
+  const auto add = [&](const CopyAnswer& copy) {
     if (stems_from_rollback(last, copy)) return;
     if (copy.record.generation == last.generation &&
         copy.record.generation_id == best.copy->record.generation_id)
@@ -217,15 +213,15 @@ std::vector<protocol::CopyId> find_outdone(const Evidence& evidence, const Recor
     if (source.bridge != nullptr) add(*source.bridge);
     if (source.bridge != nullptr || !is_lapsed) add(*source.copy);
   }
-  for (const CopyReport& bridge : evidence.copies) {
+  for (const CopyAnswer& bridge : evidence.copies) {
     const bool is_behind = bridge.term <= best.end().term && bridge.index <= best.end().index;
     if (bridge.follows && is_behind && !is_spoilt(bridge)) add(bridge);
   }
-  for (const protocol::Stretch& log : evidence.stopgaps) {
+  for (const Stretch& log : evidence.stopgaps) {
     if (log.generation == generation_of(best.copy->record) && log.last <= mark_of(best.end()))
       ids.insert(log.id());
   }
   return {ids.begin(), ids.end()};
 }
 
-}  // namespace ccr::cli
+}  // namespace ccr::protocol::recovery

@@ -1,15 +1,17 @@
 // The planner, for records without notaries, and the choice among copies.
-#include "cli/recovery.h"
+#include "protocol/recovery/plan.h"
 
 #include <gmock/gmock.h>
 
 #include "protocol/replication/handback.h"
-#include "tests/directory/test_etcd.h"
+#include "tests/base/results.h"
 
 namespace ccr::testing {
 namespace {
 
-using Kind = cli::Recovery::Kind;
+namespace recovery = protocol::recovery;
+
+using Kind = recovery::Recovery::Kind;
 using protocol::Member;
 using protocol::Role;
 using ::testing::ElementsAre;
@@ -22,37 +24,41 @@ protocol::Record after_swaps(protocol::Record record, int swaps) {
 
 class Recovery : public ::testing::Test {
  protected:
-  control::CopyReport& add(const Member& member, uint64_t index = 100) {
-    return evidence.copies.emplace_back(control::CopyReport{
+  recovery::CopyAnswer& add(const Member& member, uint64_t index = 100) {
+    return evidence.copies.emplace_back(recovery::CopyAnswer{
         .member = member, .record = record, .term = record.term, .index = index, .complete = true});
   }
   Member add_bridge(protocol::CopyId id, uint64_t follows, uint64_t index) {
-    control::CopyReport& bridge = add({id, Role::kWitness, "b", "b:1"}, index);
+    recovery::CopyAnswer& bridge = add({id, Role::kWitness, "b", "b:1"}, index);
     bridge.complete = false;
     bridge.follows = follows;
     return bridge.member;
   }
   void add_notes() { evidence.last_records = {{"p", record}, {"s", record}}; }
   void add_all() {
-    add(primary).primary = {.state = control::State::kProtected};
+    add(primary).primary = recovery::Service::kReleasing;
     add(standby);
     add(witness);
   }
   // The operator lists every host, and all answer that are not silent.
-  cli::Evidence with_roll() const {
-    cli::Evidence all = evidence;
+  recovery::Evidence with_roll() const {
+    recovery::Evidence all = evidence;
     all.answered = all.roll = {"b", "p", "s", "w", "x", "y"};
     std::erase_if(all.answered, [&](const std::string& host) { return all.silent.contains(host + ":1"); });
     return all;
   }
-  cli::Recovery plan(bool force = false) const { return must(cli::plan_recovery(with_roll(), force)); }
-  std::string refusal(bool force = false) const { return error_of(cli::plan_recovery(with_roll(), force)); }
+  recovery::Recovery plan(bool force = false) const {
+    return must(recovery::plan_recovery(with_roll(), force));
+  }
+  std::string refusal(bool force = false) const {
+    return error_of(recovery::plan_recovery(with_roll(), force));
+  }
 
   const Member primary{1, Role::kPrimary, "p", "p:1"};
   const Member standby{2, Role::kStandby, "s", "s:1"};
   const Member witness{3, Role::kWitness, "w", "w:1"};
   protocol::Record record{.version = 10, .term = 4, .primary = primary, .replicas = {standby, witness}};
-  cli::Evidence evidence;
+  recovery::Evidence evidence;
 };
 
 TEST_F(Recovery, LeavesARunningWorkloadAloneEvenWithForce) {
@@ -66,7 +72,7 @@ TEST_F(Recovery, NeedsAListOfAllHostsAndAnAnswerFromEach) {
   add_notes();
   add(witness);
   evidence.stored = record;
-  EXPECT_THAT(error_of(cli::plan_recovery(evidence, true)), HasSubstr("--hosts LIST"));
+  EXPECT_THAT(error_of(recovery::plan_recovery(evidence, true)), HasSubstr("--hosts LIST"));
   EXPECT_EQ(plan().kind, Kind::kSafe);
   evidence.last_records["x"] = {.version = 1, .primary = {7, Role::kPrimary, "z", "z:1"}};
   EXPECT_THAT(refusal(), HasSubstr("--hosts leaves out z;"));
@@ -135,7 +141,7 @@ TEST_F(Recovery, ForceGivesUpOnlyTheCopiesThatItCouldCompare) {
 TEST_F(Recovery, AWitnessWhoseLogEndsBeforeItsFillNeedsABridgeThatGoesOn) {
   evidence.stored = record;
   const Member old = add({4, Role::kWitness, "x", "x:1"}, 50).member;
-  control::CopyReport& unfinished = add({5, Role::kWitness, "y", "y:1"}, 100);
+  recovery::CopyAnswer& unfinished = add({5, Role::kWitness, "y", "y:1"}, 100);
   unfinished.complete = false;
   unfinished.complete_at = 120;
   add_bridge(6, 80, 119);
@@ -150,23 +156,23 @@ TEST_F(Recovery, KnowsOfATimersHaltThatEtcdHasForgotten) {
   record.crash = {.count = 2, .term = record.term, .in_timer = true};
   record.halted = describe_halt(record.crash, record.spec);
   add(witness);
-  EXPECT_TRUE(cli::was_stopped_by_timer(cli::find_last_record(evidence).record));
+  EXPECT_TRUE(recovery::was_stopped_by_timer(recovery::find_last_record(evidence).record));
   evidence.stored = old;
-  EXPECT_TRUE(cli::was_stopped_by_timer(cli::find_last_record(evidence).record));
+  EXPECT_TRUE(recovery::was_stopped_by_timer(recovery::find_last_record(evidence).record));
   evidence.stored = objection(record, old);
-  EXPECT_TRUE(cli::was_stopped_by_timer(cli::find_last_record(evidence).record));
+  EXPECT_TRUE(recovery::was_stopped_by_timer(recovery::find_last_record(evidence).record));
   evidence.stored = plan(true).record;
-  EXPECT_FALSE(cli::was_stopped_by_timer(cli::find_last_record(evidence).record));
+  EXPECT_FALSE(recovery::was_stopped_by_timer(recovery::find_last_record(evidence).record));
 }
 
 TEST_F(Recovery, HostsThatKnowNothingDoNotProveThatAWorkloadHasStopped) {
   evidence.stored = record;
   evidence.predates_restore = true;
-  EXPECT_FALSE(cli::has_no_unknown_primary(evidence));
+  EXPECT_FALSE(recovery::has_no_unknown_primary(evidence));
   add(witness);  // which it may have left behind
-  EXPECT_FALSE(cli::has_no_unknown_primary(evidence));
+  EXPECT_FALSE(recovery::has_no_unknown_primary(evidence));
   evidence.last_records = {{"p", record}, {"s", record}};
-  EXPECT_TRUE(cli::has_no_unknown_primary(evidence));
+  EXPECT_TRUE(recovery::has_no_unknown_primary(evidence));
 }
 
 TEST_F(Recovery, AnUnseenSwapIsAForkOnlyIfItNamedAnotherWitness) {
@@ -212,10 +218,10 @@ TEST_F(Recovery, AForkOutlastsTheDigestsAndFurtherRecoveries) {
   record = unseen;
   add(unseen.replicas[0]);
   EXPECT_THAT(refusal(), HasSubstr("gone two ways"));
-  const protocol::Record chosen = must(cli::plan_recovery(with_roll(), true, "x")).record;
+  const protocol::Record chosen = must(recovery::plan_recovery(with_roll(), true, "x")).record;
   EXPECT_EQ(chosen.replicas, unseen.replicas);
   EXPECT_FALSE(objection(much_later, chosen));
-  EXPECT_FALSE(objection(unseen, must(cli::plan_recovery(with_roll(), true, "w")).record));
+  EXPECT_FALSE(objection(unseen, must(recovery::plan_recovery(with_roll(), true, "w")).record));
 }
 
 TEST_F(Recovery, ClearingAHaltDoesNotGrowTheRecord) {
@@ -245,7 +251,7 @@ TEST_F(Recovery, Bug237AForkIsNotForgottenOnceTheRecordHasNotaries) {
 
 TEST_F(Recovery, RebuildsALostRecordWithoutResettingClients) {
   add_all();
-  const cli::Recovery recovery = plan(true);
+  const recovery::Recovery recovery = plan(true);
   EXPECT_EQ(recovery.kind, Kind::kSafe);
   EXPECT_THAT(recovery.record.replicas, ElementsAre(standby, witness));
   EXPECT_EQ(recovery.record.primary.id, 0);
@@ -259,7 +265,7 @@ TEST_F(Recovery, NeitherABackupNorAStaleCopyBringsBackARemovedReplica) {
   add(standby, 50);
   record.version = 11;
   record.replicas = {witness};
-  add(primary).primary = {.state = control::State::kUnprotected};
+  add(primary).primary = recovery::Service::kReleasing;
   add(witness);
   EXPECT_THAT(plan().record.replicas, ElementsAre(witness));
 }
@@ -351,7 +357,7 @@ TEST_F(Recovery, AMissingMemberMayHaveMovedOn) {
   add(standby, 50);
   add(witness, 70);
   EXPECT_THAT(refusal(), HasSubstr("it waits for p,"));
-  const cli::Recovery recovery = plan(true);
+  const recovery::Recovery recovery = plan(true);
   EXPECT_EQ(recovery.kind, Kind::kForced);
   EXPECT_THAT(recovery.record.replicas, ElementsAre(witness));
   EXPECT_EQ(recovery.record.generation, 1);
@@ -407,7 +413,7 @@ TEST_F(Recovery, ForcePrefersALaterTermToALongerLog) {
 
 TEST_F(Recovery, ForceLeavesAloneAPrimaryThatHoldsItsOutput) {
   evidence.stored = record;
-  add(primary).primary = {.state = control::State::kHolding};
+  add(primary).primary = recovery::Service::kHolding;
   evidence.outdated = {"p"};
   EXPECT_THAT(refusal(true), HasSubstr("it may still run"));
 }
@@ -421,7 +427,7 @@ TEST_F(Recovery, EtcdsWordExcusesNoHost) {
 
 TEST_F(Recovery, ForceFreesAPrimaryThatAwaitsAHost) {
   evidence.stored = record;
-  add(primary).primary = {.state = control::State::kHolding};
+  add(primary).primary = recovery::Service::kHolding;
   evidence.copies[0].awaited = {"s", "w"};
   EXPECT_EQ(plan(true).kind, Kind::kForced);
 }
@@ -432,7 +438,7 @@ TEST_F(Recovery, Bug285AnInheritedBridgeMayHaveGoneOnThoughThePrimaryRuns) {
   record.bridge = {{4, Role::kWitness, "b", "b:1"}, witness};
   add_bridge(4, 40, 90);
   add(witness, 50);
-  add(record.primary, 91).primary = {.state = control::State::kHolding};
+  add(record.primary, 91).primary = recovery::Service::kHolding;
   EXPECT_THAT(refusal(), HasSubstr("the bridge on b may have gone on"));
 }
 
@@ -486,7 +492,7 @@ TEST_F(Recovery, TheOperatorChoosesBetweenForks) {
   add(witness, 101).epoch = 101;
   for (const bool force : {false, true})
     EXPECT_THAT(refusal(force), HasSubstr("on w (term 5, epoch 101); and on x (term 4, epoch 150)"));
-  const protocol::Record chosen = must(cli::plan_recovery(with_roll(), true, "x")).record;
+  const protocol::Record chosen = must(recovery::plan_recovery(with_roll(), true, "x")).record;
   EXPECT_THAT(chosen.replicas, ElementsAre(current));
   EXPECT_THAT(chosen.outdone, ElementsAre(current.id));
   EXPECT_GT(chosen.term, 5);

@@ -5,18 +5,17 @@
 #include <functional>
 #include <set>
 
-#include "cli/evidence.h"
+#include "protocol/recovery/evidence.h"
 
-namespace ccr::cli {
+namespace ccr::protocol::recovery {
 
 // If one of these copies has stopped, nothing more is released under that record. Without any, nothing is.
-std::vector<protocol::Member> copies_needed_by(const protocol::Record& record);
+std::vector<Member> copies_needed_by(const Record& record);
 
 class Fence {
  public:
-  using Promise =
-      std::function<Result<protocol::Signature>(const protocol::Notary&, const protocol::PromiseRequest&)>;
-  using Stop = std::function<Result<>(const protocol::Member&, protocol::Term)>;
+  using Promise = std::function<Result<Signature>(const Notary&, const PromiseRequest&)>;
+  using Stop = std::function<Result<>(const Member&, Term)>;
 
   // Fails unless enough hosts have answered, and names the others. It is empty for a legacy record.
   static Result<Fence> plan(const Evidence& evidence);
@@ -29,13 +28,13 @@ class Fence {
   const std::set<std::string>& stand_ins() const { return stand_ins_; }
 
  private:
-  Result<> check_quorums(const std::vector<protocol::Notary>& signers) const;
+  Result<> check_quorums(const std::vector<Notary>& signers) const;
 
-  std::vector<protocol::Record> records_;  // each that may be in force
-  std::vector<std::pair<protocol::Notary, protocol::PromiseRequest>> promises_;
-  std::vector<std::vector<protocol::Member>> running_;  // one copy of each list must stop
-  protocol::Term term_ = 0;
+  std::vector<Record> records_;  // each that may be in force
+  std::vector<std::pair<Notary, PromiseRequest>> promises_;
+  std::vector<std::vector<Member>> running_;  // one copy of each list must stop
+  Term term_ = 0;
   std::set<std::string> stand_ins_;
 };
 
-}  // namespace ccr::cli
+}  // namespace ccr::protocol::recovery

@@ -1,14 +1,9 @@
-#include "cli/fence.h"
+#include "protocol/recovery/fence.h"
 
 #include <algorithm>
 
-namespace ccr::cli {
+namespace ccr::protocol::recovery {
 namespace {
-
-using protocol::Member;
-using protocol::Notary;
-using protocol::Record;
-using protocol::Signature;
 
 // The last that is known to be sealed, and all that may follow it, by rank. Any record shows that its parent
 // was sealed. Only those that may be unsealed keep their sealers, who could still seal a rival.
@@ -26,13 +21,13 @@ std::vector<Record> records_in_force(const Evidence& evidence) {
     if (std::ranges::count(records, *record) == 0) records.push_back(*record);
     if (record == sealed) records.back().sealers.clear();
   }
-  std::ranges::sort(records, {}, protocol::rank_of);
+  std::ranges::sort(records, {}, rank_of);
   return records;
 }
 
 bool is_stand_in(const std::vector<Notary>& list, const Notary& signer) {
   return std::ranges::count(list, signer.disk, &Notary::disk) == 0 &&
-         std::ranges::any_of(list, std::bind_front(protocol::stands_in_for, signer));
+         std::ranges::any_of(list, std::bind_front(stands_in_for, signer));
 }
 
 bool has_shown_its_disk(const Evidence& evidence, const Record& record, const Member& member) {
@@ -46,8 +41,8 @@ bool has_shown_its_disk(const Evidence& evidence, const Record& record, const Me
 
 // A witness that has restarted counts again only after a swap (W1).
 bool has_stopped(const Evidence& evidence, const Record& record, const Member& member) {
-  if (const control::CopyReport* copy = evidence.find_copy(member.id)) {
-    return member.role == protocol::Role::kWitness && copy->member.host == member.host &&
+  if (const CopyAnswer* copy = evidence.find_copy(member.id)) {
+    return member.role == Role::kWitness && copy->member.host == member.host &&
            copy->member.boot != member.boot;
   }
   const bool has_answered =
@@ -92,7 +87,7 @@ Result<Fence> Fence::plan(const Evidence& evidence) {
   std::vector<Notary> signers;
   for (const auto& [notary, entry, can_sign] : evidence.notaries) {
     if (!can_sign || evidence.outdated.contains(notary.host)) continue;
-    const protocol::Rank seen = std::max(rank_of(first), rank_of(entry.record.value_or(first)));
+    const Rank seen = std::max(rank_of(first), rank_of(entry.record.value_or(first)));
     fence.promises_.push_back({notary, {first.spec.id, rank_of(fence.records_.back()), seen}});
     signers.push_back(notary);
   }
@@ -108,7 +103,7 @@ Result<Fence> Fence::plan(const Evidence& evidence) {
     std::vector<Member> running;
     std::set<std::string> hosts;
     for (const Member& member : needed) {
-      const control::CopyReport* copy = evidence.find_copy(member.id);
+      const CopyAnswer* copy = evidence.find_copy(member.id);
       if (copy != nullptr && copy->member.host == member.host && !evidence.outdated.contains(member.host) &&
           !is_stopped(member))
         running.push_back(copy->member);
@@ -130,7 +125,7 @@ Result<Fence> Fence::plan(const Evidence& evidence) {
 Result<> Fence::check_quorums(const std::vector<Notary>& signers) const {
   for (const Record& record : records_) {
     for (const std::vector<Notary>& list : {record.notaries, record.sealers}) {
-      protocol::Tally tally(list);
+      Tally tally(list);
       for (const Notary& signer : signers) tally.add_or_stand_in(signer);
       // A quorum allows for one signer that forgets. A disk that had a stand-in may return, and never knew.
       const auto stand_ins = std::ranges::count_if(signers, std::bind_front(is_stand_in, std::cref(list)));
@@ -158,4 +153,4 @@ Result<> Fence::raise(const Promise& promise, const Stop& stop) const {
   return {};
 }
 
-}  // namespace ccr::cli
+}  // namespace ccr::protocol::recovery

@@ -1,14 +1,16 @@
 // The planner, for records with notaries. recovery_test.cpp has those without, and the choice among copies.
 #include <gmock/gmock.h>
 
-#include "cli/fence.h"
-#include "cli/recovery.h"
-#include "tests/directory/test_etcd.h"
+#include "protocol/recovery/fence.h"
+#include "protocol/recovery/plan.h"
+#include "tests/base/results.h"
 
 namespace ccr::testing {
 namespace {
 
-using Kind = cli::Recovery::Kind;
+namespace recovery = protocol::recovery;
+
+using Kind = recovery::Recovery::Kind;
 using protocol::Member;
 using protocol::Record;
 using protocol::Role;
@@ -30,21 +32,21 @@ class NotarisedRecovery : public ::testing::Test {
     for (const protocol::Notary& notary : notaries_on(hosts, boot))
       evidence.notaries.push_back({notary, {held, is_sealed, held.generation_id, note}});
   }
-  control::CopyReport& add(const Member& member, uint64_t index = 100) {
-    return evidence.copies.emplace_back(control::CopyReport{.member = member,
-                                                            .record = record,
-                                                            .term = record.term,
-                                                            .index = index,
-                                                            .complete = true,
-                                                            .whole = protocol::Mark{record.term, index}});
+  recovery::CopyAnswer& add(const Member& member, uint64_t index = 100) {
+    return evidence.copies.emplace_back(recovery::CopyAnswer{.member = member,
+                                                             .record = record,
+                                                             .term = record.term,
+                                                             .index = index,
+                                                             .complete = true,
+                                                             .whole = protocol::Mark{record.term, index}});
   }
   void add_restarted(const Member& member, uint64_t index = 100) { ++add(member, index).member.boot; }
-  cli::Recovery plan(bool force = false) const { return must(cli::plan_recovery(evidence, force)); }
-  std::string refusal(bool force = false) const { return error_of(cli::plan_recovery(evidence, force)); }
+  recovery::Recovery plan(bool force = false) const { return must(recovery::plan_recovery(evidence, force)); }
+  std::string refusal(bool force = false) const { return error_of(recovery::plan_recovery(evidence, force)); }
   // Returns the copies that it stopped.
-  Result<std::vector<Member>> raise(const cli::Fence& fence) {
+  Result<std::vector<Member>> raise(const recovery::Fence& fence) {
     const auto promise = [&](const protocol::Notary& notary, const protocol::PromiseRequest& request) {
-      auto& entry = std::ranges::find(evidence.notaries, notary, &cli::NotaryAnswer::notary)->entry;
+      auto& entry = std::ranges::find(evidence.notaries, notary, &recovery::NotaryAnswer::notary)->entry;
       return protocol::Signature{entry.promise(request).verdict, notary.disk, notary.boot};
     };
     std::vector<Member> stopped;
@@ -54,7 +56,7 @@ class NotarisedRecovery : public ::testing::Test {
     };
     return fence.raise(promise, stop).map([&] { return stopped; });
   }
-  std::string lack() const { return error_of(cli::Fence::plan(evidence)); }
+  std::string lack() const { return error_of(recovery::Fence::plan(evidence)); }
 
   const Member primary{1, Role::kPrimary, "p", "p"};
   const Member standby{2, Role::kStandby, "s", "s"};
@@ -62,11 +64,11 @@ class NotarisedRecovery : public ::testing::Test {
   const Member home{4, Role::kWitness, "p", "p", 1};
   Record record{.version = 10, .term = 4, .primary = primary, .replicas = {standby, far, home}};
   protocol::Mark note{4, 90};
-  cli::Evidence evidence;
+  recovery::Evidence evidence;
 };
 
 TEST_F(NotarisedRecovery, PutsALostRecordBackWithoutDeposingItsPrimary) {
-  add(primary).primary = {.state = control::State::kUnprotected};
+  add(primary).primary = recovery::Service::kReleasing;
   hear("pxy", record);
   EXPECT_EQ(plan(true).kind, Kind::kPutBack);
   EXPECT_EQ(plan().record, record);
@@ -79,7 +81,7 @@ TEST_F(NotarisedRecovery, SkipsNoVersionAndKeepsWhatARestoreChecks) {
   add_restarted(far);
   add_restarted(home);
   hear("pswx", record, true, 2);
-  const cli::Recovery recovery = plan(true);
+  const recovery::Recovery recovery = plan(true);
   EXPECT_EQ(recovery.kind, Kind::kSafe);
   EXPECT_EQ(recovery.parent, record);
   EXPECT_EQ(rank_of(recovery.record), std::pair(record.generation_id, record.version + 1));
@@ -96,7 +98,7 @@ TEST_F(NotarisedRecovery, ASilentWitnessStaysInTheRecord) {
 }
 
 TEST_F(NotarisedRecovery, AllMembersTogetherAreNoQuorumOnceOneHasRestarted) {
-  add(primary).primary = {.state = control::State::kHolding};
+  add(primary).primary = recovery::Service::kHolding;
   add(standby);
   add_restarted(far);
   hear("ps", record);
@@ -104,7 +106,7 @@ TEST_F(NotarisedRecovery, AllMembersTogetherAreNoQuorumOnceOneHasRestarted) {
   for (const auto& stored : {std::optional<Record>(), std::optional(record)}) {
     evidence.stored = stored;
     EXPECT_THAT(refusal(), HasSubstr("waits for x, y;"));
-    EXPECT_FALSE(cli::has_no_unknown_primary(evidence));
+    EXPECT_FALSE(recovery::has_no_unknown_primary(evidence));
     EXPECT_THAT(plan(true).loss, HasSubstr("x, y may know of more"));
   }
 }
@@ -171,12 +173,12 @@ TEST_F(NotarisedRecovery, Bug1200WithTwoStandInsEveryNotaryMustPromise) {
   evidence.places = {{"p", "p"}, {"s", "s"}};
   EXPECT_THAT(lack(), HasSubstr("of y,"));
   hear("y", record);
-  EXPECT_THAT(must(raise(must(cli::Fence::plan(evidence)))), ElementsAre(far));
+  EXPECT_THAT(must(raise(must(recovery::Fence::plan(evidence)))), ElementsAre(far));
 }
 
 // The real p, s and w may only be cut off, and would serve on. So the operator must hear of it.
 TEST_F(NotarisedRecovery, Bug301TheFenceNamesEachHostThatMayStandInForAnother) {
-  const auto stand_ins = [&] { return must(cli::Fence::plan(evidence)).stand_ins(); };
+  const auto stand_ins = [&] { return must(recovery::Fence::plan(evidence)).stand_ins(); };
   record.sealers = record.notaries = notaries_on("pabcd");
   add({9, Role::kWitness, "x", "x"});
   hear("abcd", record);
@@ -193,12 +195,12 @@ TEST_F(NotarisedRecovery, Bug1201ForceExtendsAWitnessThatWentBackOrWasNotYetWhol
   record.replicas = {home};
   record.distrusted = home.id;
   add(home, 70).whole->term = note.term = 3;
-  control::CopyReport& recruit = add(far, 65);
+  recovery::CopyAnswer& recruit = add(far, 65);
   std::tie(recruit.complete, recruit.complete_at, recruit.whole->term) = std::tuple(false, 80, 3);
   hear("pswxy", record);
   evidence.stopgaps = {{.after = {3, 60}, .last = note}};
-  EXPECT_THAT(cli::plan_extensions(evidence, false), ElementsAre());
-  EXPECT_EQ(cli::plan_extensions(evidence, true).size(), 2U);
+  EXPECT_THAT(recovery::plan_extensions(evidence, false), ElementsAre());
+  EXPECT_EQ(recovery::plan_extensions(evidence, true).size(), 2U);
   evidence.on_extended(home, note);
   EXPECT_EQ(plan(true).reach, note);
   evidence.on_extended(far, note);
@@ -207,7 +209,7 @@ TEST_F(NotarisedRecovery, Bug1201ForceExtendsAWitnessThatWentBackOrWasNotYetWhol
 
 TEST_F(NotarisedRecovery, Bug1201ForceNamesTheLaterEntriesThatItCannotTake) {
   add({9, Role::kWitness, "x", "x"});
-  control::CopyReport& failed = add(far, 130);
+  recovery::CopyAnswer& failed = add(far, 130);
   std::tie(failed.complete, failed.problem) = std::tuple(false, "its disk is full");
   hear("pswxy", record);
   evidence.stopgaps = {{.after = {4, 110}, .last = {4, 120}, .address = "s"}};
@@ -227,7 +229,7 @@ TEST_F(NotarisedRecovery, Bug1202ASecondForceJudgesCopiesAndLogsByTheirEntries) 
   hear("pswxy", record);
   EXPECT_EQ(plan(true).source, "the copy on x");
   evidence.stopgaps = {{.after = {4, 90}, .last = {4, 700}}};
-  EXPECT_EQ(cli::plan_extensions(evidence, true).size(), 2U);
+  EXPECT_EQ(recovery::plan_extensions(evidence, true).size(), 2U);
   add({10, Role::kWitness, "z", "z"}, 101);
   EXPECT_EQ(plan(true).source, "the copy on z");
 }
@@ -246,14 +248,14 @@ TEST_F(NotarisedRecovery, Bug1204AForcedRecordIsSealedByThoseWhoPromised) {
   hear("wxy", record, true, 2);
   evidence.notaries.push_back({{"p", "p", 998, 1}});
   Record first = plan(true).record;
-  cli::start_generation(first, notaries_on("abc"), 1000, 0);
+  recovery::start_generation(first, notaries_on("abc"), 1000, 0);
   EXPECT_THAT(first.sealers,
               ElementsAre(evidence.notaries[3].notary, record.notaries[1], evidence.notaries[0].notary,
                           evidence.notaries[1].notary, evidence.notaries[2].notary));
   evidence.notaries[0].entry.sign({first});
   EXPECT_THAT(lack(), HasSubstr("of a, b, c,"));
   Record second = plan(true).record;
-  cli::start_generation(second, notaries_on("wxy"), 5, 0);  // by a clock that is behind
+  recovery::start_generation(second, notaries_on("wxy"), 5, 0);  // by a clock that is behind
   EXPECT_GT(second.generation_id, first.generation_id);
 }
 
@@ -265,7 +267,7 @@ TEST_F(NotarisedRecovery, ForceNeedsAQuorumInWhichAStandInCountsAsRestarted) {
   evidence.notaries.push_back({{"s", "elsewhere", 999, 1}});
   EXPECT_THAT(lack(), HasSubstr("of p, s,"));
   evidence.notaries.back().notary.address = "s";
-  EXPECT_THAT(must(raise(must(cli::Fence::plan(evidence)))), ElementsAre(far));
+  EXPECT_THAT(must(raise(must(recovery::Fence::plan(evidence)))), ElementsAre(far));
   evidence.outdated = {"x"};
   EXPECT_THAT(lack(), HasSubstr("upgrade ccr on x"));
 }
@@ -281,7 +283,7 @@ TEST_F(NotarisedRecovery, ForceNeedsACopyInSyncToStopOrToBeGone) {
   evidence.stuck = {standby.id};
   EXPECT_THAT(lack(), HasSubstr("needs one of p, s, w,"));
   evidence.stuck.clear();
-  EXPECT_THAT(must(raise(must(cli::Fence::plan(evidence)))), ElementsAre());
+  EXPECT_THAT(must(raise(must(recovery::Fence::plan(evidence)))), ElementsAre());
 }
 
 TEST_F(NotarisedRecovery, ForceAlsoFencesALaterRecordThatOnlyEtcdHasAndKeepsWhatThatSays) {
@@ -303,12 +305,12 @@ TEST_F(NotarisedRecovery, ForceAlsoFencesALaterRecordThatOnlyEtcdHasAndKeepsWhat
 TEST_F(NotarisedRecovery, AFenceFailsIfANotaryHasSignedMoreAndCanBeRaisedAgain) {
   add(far, 50);
   hear("wxy", record);
-  const cli::Fence fence = must(cli::Fence::plan(evidence));
+  const recovery::Fence fence = must(recovery::Fence::plan(evidence));
   evidence.notaries.back().entry.sign({descended_from(record, record)});
   EXPECT_EQ(raise(fence).error().code, ESTALE);
   EXPECT_THAT(refusal(), HasSubstr("a forced recovery has begun"));
   EXPECT_EQ(plan(true).kind, Kind::kForced);
-  EXPECT_TRUE(raise(must(cli::Fence::plan(evidence))));
+  EXPECT_TRUE(raise(must(recovery::Fence::plan(evidence))));
 }
 
 TEST_F(NotarisedRecovery, ANoteOfUnknownAgeBoundsNoLoss) {
@@ -397,7 +399,7 @@ TEST_F(NotarisedRecovery, AWitnessThatReachesTheNotesStandsInForTheOnlyOneInSync
   add(far, 70);
   hear("pswxy", record);
   evidence.stopgaps = {{.after = {4, 60}, .last = note}, {.generation = 1}};
-  const std::vector<control::Extension> extensions = cli::plan_extensions(evidence, false);
+  const std::vector<recovery::Extension> extensions = recovery::plan_extensions(evidence, false);
   ASSERT_EQ(extensions.size(), 1U);
   EXPECT_EQ(extensions[0].least, note);
   EXPECT_THAT(extensions[0].stretches, ElementsAre(evidence.stopgaps[0]));
@@ -427,8 +429,8 @@ TEST_F(NotarisedRecovery, TheLaterOfTwoForcedRecoveriesWinsHoweverFarTheOtherHas
   evidence.copies.clear();
   add(far);
   Record second = plan(true).record;
-  cli::start_generation(first, notaries_on("sx"), 1000, UINT64_MAX);
-  cli::start_generation(second, notaries_on("wy"), 1001, 0);
+  recovery::start_generation(first, notaries_on("sx"), 1000, UINT64_MAX);
+  recovery::start_generation(second, notaries_on("wy"), 1001, 0);
   first.version += 500;
   first.term += 500;
   ++first.generation;
@@ -440,10 +442,10 @@ TEST_F(NotarisedRecovery, TheLaterOfTwoForcedRecoveriesWinsHoweverFarTheOtherHas
   add(second.replicas[0]);
   hear("w", second);
   EXPECT_THAT(refusal(true), HasSubstr("gone two ways"));
-  Record third = must(cli::plan_recovery(evidence, true, "s")).record;
+  Record third = must(recovery::plan_recovery(evidence, true, "s")).record;
   EXPECT_THAT(third.replicas, ElementsAre(standby));
   EXPECT_THAT(third.outdone, ElementsAre());
-  cli::start_generation(third, notaries_on("s"), 5, 0);  // by a clock that is behind
+  recovery::start_generation(third, notaries_on("s"), 5, 0);  // by a clock that is behind
   EXPECT_GT(third.generation_id, second.generation_id);
   EXPECT_THAT(third.former_notaries, ::testing::IsSupersetOf(notaries_on("wy")));
   EXPECT_THAT(third.former_notaries, ::testing::Not(::testing::Contains(third.notaries[0])));
@@ -455,16 +457,16 @@ TEST_F(NotarisedRecovery, NotEvenForceRevivesADeletedWorkload) {
   evidence.stored = record;
   add(standby);
   hear("pswx", record);
-  EXPECT_FALSE(cli::is_forsaken(evidence));
+  EXPECT_FALSE(recovery::is_forsaken(evidence));
   evidence.notaries.push_back({notaries_on("y")[0], {.is_deleted = true}});
   EXPECT_EQ(refusal(true), "it was deleted");
-  EXPECT_TRUE(cli::is_forsaken(evidence));
+  EXPECT_TRUE(recovery::is_forsaken(evidence));
 }
 
 TEST_F(NotarisedRecovery, AWitnessThatHasLostItsRecordProvesNothing) {
   add(far).record = {.version = 0};
   evidence.copies[0].term = 0;
-  EXPECT_FALSE(cli::has_no_unknown_primary(evidence));
+  EXPECT_FALSE(recovery::has_no_unknown_primary(evidence));
 }
 
 }  // namespace

@@ -1,29 +1,23 @@
-#include "cli/recovery.h"
+#include "protocol/recovery/plan.h"
 
 #include <algorithm>
 #include <functional>
 
-#include "cli/best_copy.h"
 #include "protocol/record/current_spec.h"
 #include "protocol/record/legacy.h"
 #include "protocol/record/outdone.h"
+#include "protocol/recovery/best_copy.h"
 
-namespace ccr::cli {
+namespace ccr::protocol::recovery {
 namespace {
-
-using control::CopyReport;
-using protocol::Mark;
-using protocol::Member;
-using protocol::Record;
-using protocol::Role;
 
 // How far the new version and term go past those reported. Without notaries one swap may have applied unseen.
 constexpr uint64_t kLegacyMargin = 2;
 constexpr int kRandomBits = 16;  // of a generation's id
-constexpr size_t kMaxFormerNotaries = 3 * protocol::kNotaries;
+constexpr size_t kMaxFormerNotaries = 3 * kNotaries;
 
 // Its files may have gone back since the record named it (W1).
-bool has_restarted(const Record& record, const Member& member, const CopyReport& copy) {
+bool has_restarted(const Record& record, const Member& member, const CopyAnswer& copy) {
   return record.has_notaries() && member.role == Role::kWitness && copy.member.boot != member.boot;
 }
 
@@ -42,7 +36,7 @@ Record without_primary(const Evidence& evidence, Record record, std::vector<Memb
   record.halted.clear();
   record.crash.suspended = false;
   const auto follow = [&](Member& member) {
-    const CopyReport* copy = evidence.find_copy(member.id);
+    const CopyAnswer* copy = evidence.find_copy(member.id);
     if (copy != nullptr)
       std::tie(member.host, member.address) = std::tie(copy->member.host, copy->member.address);
   };
@@ -59,7 +53,7 @@ void leap_ahead(const Evidence& evidence, Record& record, uint64_t margin) {
     record.version = std::max(record.version, known->version);
     record.term = std::max(record.term, known->term);
   }
-  for (const CopyReport& copy : evidence.copies) record.term = std::max(record.term, copy.term);
+  for (const CopyAnswer& copy : evidence.copies) record.term = std::max(record.term, copy.term);
   record.version += margin;
   record.term += margin;
 }
@@ -71,7 +65,7 @@ std::vector<Member> remaining_replicas(const Evidence& evidence, const Record& l
   std::erase_if(replicas, [&](const Member& member) {
     if (member.id == last.distrusted) return true;
     if (evidence.is_silent(member) || (last.has_notaries() && member.role == Role::kWitness)) return false;
-    const CopyReport* copy = evidence.find_copy(member.id);
+    const CopyAnswer* copy = evidence.find_copy(member.id);
     return copy == nullptr || !copy->complete;
   });
   return replicas;
@@ -79,19 +73,19 @@ std::vector<Member> remaining_replicas(const Evidence& evidence, const Record& l
 
 // A primary has all that it has released, unless it stems from a disk that went back, or has inherited a
 // bridge, which goes on without it.
-const CopyReport* trusted_primary(const Evidence& evidence, const Record& last) {
-  const CopyReport* copy = evidence.find_copy(last.primary.id);
+const CopyAnswer* trusted_primary(const Evidence& evidence, const Record& last) {
+  const CopyAnswer* copy = evidence.find_copy(last.primary.id);
   if (copy == nullptr || !copy->complete || last.distrusted != 0) return nullptr;
   if (last.bridge && last.bridge->log.host != last.primary.host) return nullptr;
   return mark_of(*copy) >= evidence.last_note(last) ? copy : nullptr;
 }
 
-bool can_take_logs(const Record& last, const CopyReport& copy) {
+bool can_take_logs(const Record& last, const CopyAnswer& copy) {
   return copy.member.role == Role::kWitness && (copy.complete || copy.complete_at) &&
          !stems_from_rollback(last, copy) && copy.spec.value_or(last.spec).conversion == last.spec.conversion;
 }
 
-bool is_sound_witness(const Record& last, const CopyReport& copy) {
+bool is_sound_witness(const Record& last, const CopyAnswer& copy) {
   return can_take_logs(last, copy) && copy.complete && copy.member.id != last.distrusted &&
          (copy.record.version == 0 || generation_of(copy.record) == generation_of(last));
 }
@@ -100,7 +94,7 @@ bool is_sound_witness(const Record& last, const CopyReport& copy) {
 // that witness reached them, and was found to lack replies all the same.
 bool do_notes_cover_all(const Evidence& evidence, const Record& last) {
   const Mark note = evidence.last_note(last);
-  const CopyReport* distrusted = evidence.find_copy(last.distrusted);
+  const CopyAnswer* distrusted = evidence.find_copy(last.distrusted);
   if (!last.has_notaries() || last.witnesses().size() != 1 || note == Mark()) return false;
   const auto extended = evidence.extended_from.find(last.distrusted);
   if (extended != evidence.extended_from.end()) return extended->second < note;
@@ -108,10 +102,10 @@ bool do_notes_cover_all(const Evidence& evidence, const Record& last) {
 }
 
 // Any witness that reaches them then has every reply, whether or not the record names it (W6).
-const CopyReport* caught_up_witness(const Evidence& evidence, const Record& last) {
+const CopyAnswer* caught_up_witness(const Evidence& evidence, const Record& last) {
   if (!do_notes_cover_all(evidence, last)) return nullptr;
-  const CopyReport* best = nullptr;
-  for (const CopyReport& copy : evidence.copies) {
+  const CopyAnswer* best = nullptr;
+  for (const CopyAnswer& copy : evidence.copies) {
     if (is_sound_witness(last, copy) && (best == nullptr || mark_of(copy) > mark_of(*best))) best = &copy;
   }
   return best != nullptr && mark_of(*best) >= evidence.last_note(last) ? best : nullptr;
@@ -120,8 +114,7 @@ const CopyReport* caught_up_witness(const Evidence& evidence, const Record& last
 std::string describe_absent_logs(const Evidence& evidence, const Record& last) {
   std::set<std::string> hosts;
   for (const Member& member : last.members()) hosts.insert(member.host);
-  for (const protocol::Notary& notary : last.notaries)
-    hosts.insert(notary.host);  // a former primary's is one
+  for (const Notary& notary : last.notaries) hosts.insert(notary.host);  // a former primary's is one
   std::erase_if(hosts, [&](const std::string& host) { return evidence.answered.contains(host); });
   if (hosts.empty() || !do_notes_cover_all(evidence, last)) return "";
   return fmt::format("; {} may have a stopgap log or an older copy, which together would do",
@@ -131,14 +124,14 @@ std::string describe_absent_logs(const Evidence& evidence, const Record& last) {
 // The restore that was refused left its term on each disk that it judged. So the furthest witness is another
 // disk if it lacks that term. The next restore tests it against the notes, or against etcd's floor.
 bool has_another_disk(const Evidence& evidence, const Record& last) {
-  std::vector<const CopyReport*> witnesses;
+  std::vector<const CopyAnswer*> witnesses;
   for (const Member& witness : last.witnesses()) {
-    if (const CopyReport* copy = evidence.find_copy(witness.id)) witnesses.push_back(copy);
+    if (const CopyAnswer* copy = evidence.find_copy(witness.id)) witnesses.push_back(copy);
   }
   if (!last.has_notaries() || witnesses.empty() || (last.witnesses().size() > 1 && !evidence.has_kept(last)))
     return false;
-  const CopyReport& furthest = *std::ranges::max(
-      witnesses, {}, [](const CopyReport* copy) { return std::pair(mark_of(*copy), copy->term); });
+  const CopyAnswer& furthest = *std::ranges::max(
+      witnesses, {}, [](const CopyAnswer* copy) { return std::pair(mark_of(*copy), copy->term); });
   return furthest.term < last.term && mark_of(furthest) >= evidence.last_note(last);
 }
 
@@ -151,17 +144,17 @@ Result<Recovery> plan_safely(const Evidence& evidence, const Record& parent) {
   std::vector<std::string> sources;
   if (const auto trusted = trusted_replicas(evidence, last)) {
     for (const Member& member : replicas) {
-      const CopyReport* copy = evidence.find_copy(member.id);
+      const CopyAnswer* copy = evidence.find_copy(member.id);
       if (std::ranges::count(*trusted, copy) > 0)
         sources.push_back(fmt::format("the {} on {}", name_of(member.role), copy->member.host));
     }
   } else if (usable_bridge(evidence, last) != nullptr && last.bridge->witness.id != last.distrusted) {
     sources.push_back("the bridge on " + last.bridge->log.host);
-  } else if (const CopyReport* primary = trusted_primary(evidence, last)) {
+  } else if (const CopyAnswer* primary = trusted_primary(evidence, last)) {
     std::erase_if(replicas, [](const Member& member) { return member.role == Role::kStandby; });
     replicas.push_back(as_replica(primary->member));
     sources.push_back("the primary on " + primary->member.host);
-  } else if (const CopyReport* witness = caught_up_witness(evidence, last)) {
+  } else if (const CopyAnswer* witness = caught_up_witness(evidence, last)) {
     replicas = {as_replica(witness->member)};
     sources.push_back("the witness on " + witness->member.host);
   } else {
@@ -184,7 +177,7 @@ Result<Recovery> plan_safely(const Evidence& evidence, const Record& parent) {
                   fmt::to_string(fmt::join(sources, " and "))};
 }
 
-std::string compare_with_notes(const Evidence& evidence, const LastRecord& last, const CopyReport& copy) {
+std::string compare_with_notes(const Evidence& evidence, const LastRecord& last, const CopyAnswer& copy) {
   const Mark note = evidence.last_note(last.record);
   if (stems_from_rollback(last.record, copy))
     return "that copy stems from a disk that went back, so it lacks changes that were confirmed";
@@ -199,17 +192,17 @@ std::string compare_with_notes(const Evidence& evidence, const LastRecord& last,
 }
 
 // One whose log ends before its fill did was never a whole copy of anything, and cannot be mended.
-bool has_failed_beyond(const CopyReport& other, const CopyReport& copy) {
+bool has_failed_beyond(const CopyAnswer& other, const CopyAnswer& copy) {
   return !other.complete && !other.complete_at && !other.follows && !other.problem.empty() &&
          other.whole > mark_of(copy);
 }
 
-std::string describe_loss(const Evidence& evidence, const LastRecord& last, const CopyReport& copy) {
+std::string describe_loss(const Evidence& evidence, const LastRecord& last, const CopyAnswer& copy) {
   std::set<std::string> further;
-  for (const protocol::Stretch& log : evidence.stopgaps) {
+  for (const Stretch& log : evidence.stopgaps) {
     if (log.last > mark_of(copy)) further.insert("the stopgap log at " + log.address);
   }
-  for (const CopyReport& other : evidence.copies) {
+  for (const CopyAnswer& other : evidence.copies) {
     if (has_failed_beyond(other, copy))
       further.insert(fmt::format("the copy on {} ({})", other.member.host, other.problem));
   }
@@ -220,12 +213,12 @@ std::string describe_loss(const Evidence& evidence, const LastRecord& last, cons
 }
 
 // Each as it answers now, or its stand-in.
-std::vector<protocol::Notary> present_notaries(const Evidence& evidence, const Record& record) {
-  std::vector<protocol::Notary> seats = record.notaries;
-  for (protocol::Notary& seat : seats) {
-    const protocol::Notary named = seat;
+std::vector<Notary> present_notaries(const Evidence& evidence, const Record& record) {
+  std::vector<Notary> seats = record.notaries;
+  for (Notary& seat : seats) {
+    const Notary named = seat;
     for (const auto& [notary, entry, can_sign] : evidence.notaries) {
-      const bool is_named = std::ranges::count(record.notaries, notary.disk, &protocol::Notary::disk) > 0;
+      const bool is_named = std::ranges::count(record.notaries, notary.disk, &Notary::disk) > 0;
       if (!can_sign || !(is_named ? notary.disk == named.disk : stands_in_for(notary, named))) continue;
       seat = notary;
       if (is_named) break;
@@ -246,7 +239,7 @@ Record forced_record(const Evidence& evidence, const Record& last, const Source&
     record.former_notaries.insert(record.former_notaries.begin(), list->begin(), list->end());
   // So the fence of any later recovery meets one that has signed this record (N7).
   record.sealers = present_notaries(evidence, last);
-  leap_ahead(evidence, record, protocol::kForcedMargin);
+  leap_ahead(evidence, record, kForcedMargin);
   for (const Record* known : evidence.all_records()) {
     record.generation = std::max(record.generation, known->generation);
     record.generation_id = std::max(record.generation_id, known->generation_id);
@@ -275,32 +268,32 @@ Record forced_record(const Evidence& evidence, const Record& last, const Source&
 // A primary that holds its output has all of it, and goes on once it has replicas.
 bool goes_on_by_itself(const Evidence& evidence, const LastRecord& last) {
   const Record& record = last.record;
-  if (!record.halted.empty() || !evidence.is_running(record, control::State::kHolding)) return false;
+  if (!record.halted.empty() || !evidence.is_running(record, Service::kHolding)) return false;
   return record.has_notaries() && last.is_proven;
 }
 
 }  // namespace
 
-Result<std::vector<const CopyReport*>> trusted_replicas(const Evidence& evidence, const Record& record) {
-  std::vector<const CopyReport*> trusted;
-  std::vector<const CopyReport*> restarted;
+Result<std::vector<const CopyAnswer*>> trusted_replicas(const Evidence& evidence, const Record& record) {
+  std::vector<const CopyAnswer*> trusted;
+  std::vector<const CopyAnswer*> restarted;
   std::vector<std::string> unheard;
   for (const Member& member : record.replicas) {
     if (member.id == record.distrusted) continue;
-    if (const CopyReport* copy = evidence.find_copy(member.id); copy != nullptr && copy->complete) {
+    if (const CopyAnswer* copy = evidence.find_copy(member.id); copy != nullptr && copy->complete) {
       (has_restarted(record, member, *copy) ? restarted : trusted).push_back(copy);
     } else if (member.role == Role::kWitness && !evidence.lost.contains(member.id)) {
       unheard.push_back(member.host);
     }
   }
-  const auto reach = [](const CopyReport* copy) { return mark_of(*copy); };
+  const auto reach = [](const CopyAnswer* copy) { return mark_of(*copy); };
   // A restore took the distrusted one because no other that has restarted holds more.
   if (!restarted.empty() && unheard.empty() && record.distrusted == 0) {
     const Mark furthest = reach(std::ranges::max(restarted, {}, reach));
-    const auto is_further = [&](const CopyReport* copy) { return reach(copy) > furthest; };
+    const auto is_further = [&](const CopyAnswer* copy) { return reach(copy) > furthest; };
     if (std::ranges::none_of(trusted, is_further)) {
       std::ranges::copy_if(restarted, std::back_inserter(trusted),
-                           [&](const CopyReport* copy) { return reach(copy) == furthest; });
+                           [&](const CopyAnswer* copy) { return reach(copy) == furthest; });
     }
   }
   if (trusted.empty() && record.distrusted != 0) return fail("its witness's disk was rolled back");
@@ -316,7 +309,7 @@ Result<std::vector<const CopyReport*>> trusted_replicas(const Evidence& evidence
   std::ranges::sort(trusted, std::greater(), reach);
   const Member best = trusted[0]->member;
   const Mark note = evidence.last_note(record);
-  std::erase_if(trusted, [&](const CopyReport* copy) { return reach(copy) < note; });
+  std::erase_if(trusted, [&](const CopyAnswer* copy) { return reach(copy) < note; });
   if (trusted.empty()) return fail("the {} on {} was rolled back", name_of(best.role), best.host);
   return trusted;
 }
@@ -324,7 +317,7 @@ Result<std::vector<const CopyReport*>> trusted_replicas(const Evidence& evidence
 // To be forsaken is no proof: a workload that has moved on leaves the same behind, if its hosts were wiped.
 bool has_no_unknown_primary(const Evidence& evidence) {
   const LastRecord last = find_last_record(evidence);
-  return last.is_proven || evidence.is_running(last.record, control::State::kUnprotected);
+  return last.is_proven || evidence.is_running(last.record, Service::kReleasing);
 }
 
 // An objection takes the place of the halt's reason, so the crash's own note decides.
@@ -359,7 +352,7 @@ Result<Recovery> plan_recovery(const Evidence& evidence, bool force, const std::
   Result<Recovery> safe = last.is_proven ? plan_safely(evidence, last.record) : fail("{}", last.doubt);
   if (safe && !last.record.has_notaries()) {
     safe = call_roll(evidence, last.record).map([&](uint64_t progress) {
-      safe->record.floor = protocol::progress_as_floor(progress);
+      safe->record.floor = progress_as_floor(progress);
       return *safe;
     });
   }
@@ -378,7 +371,7 @@ Result<Recovery> plan_recovery(const Evidence& evidence, bool force, const std::
   }
   Record record = forced_record(evidence, last.record, *source);
   record.outdone = find_outdone(chosen, last.record, *source);
-  const auto is_further = [&](const CopyReport& other) { return has_failed_beyond(other, source->end()); };
+  const auto is_further = [&](const CopyAnswer& other) { return has_failed_beyond(other, source->end()); };
   return Recovery{Recovery::Kind::kForced,
                   std::move(record),
                   last.record,
@@ -405,7 +398,7 @@ Result<Record> find_safe_record(const Evidence& evidence) {
 Result<BestCopy> choose_copy(Evidence evidence, const std::string& side) {
   if (evidence.is_empty()) return fail("no running host has a whole copy");
   const LastRecord last = find_last_record(evidence);
-  std::erase_if(evidence.copies, [](const CopyReport& copy) { return copy.primary.has_value(); });
+  std::erase_if(evidence.copies, [](const CopyAnswer& copy) { return copy.primary.has_value(); });
   const Evidence chosen = CCR_TRY(keep_side(evidence, last.record, side));
   const Source source = CCR_TRY(most_advanced_source(chosen, last.record));
   if (source.bridge != nullptr)
@@ -414,18 +407,18 @@ Result<BestCopy> choose_copy(Evidence evidence, const std::string& side) {
 }
 
 // Short of the notes, a log may lead off the history that went on, and cost a witness entries of that one.
-std::vector<control::Extension> plan_extensions(const Evidence& evidence, bool force) {
+std::vector<Extension> plan_extensions(const Evidence& evidence, bool force) {
   if (evidence.is_empty()) return {};
   const LastRecord last = find_last_record(evidence);
   const Record& record = last.record;
   if (!force && !(last.is_proven && do_notes_cover_all(evidence, record))) return {};
-  std::vector<control::Extension> extensions;
-  for (const CopyReport& copy : evidence.copies) {
+  std::vector<Extension> extensions;
+  for (const CopyAnswer& copy : evidence.copies) {
     if (!(force ? can_take_logs(record, copy) : is_sound_witness(record, copy))) continue;
     // A copy takes a forced record before it gets any entry of that generation.
-    const protocol::GenerationId generation = generation_of(copy.record.version != 0 ? copy.record : record);
-    std::vector<protocol::Stretch> stretches = evidence.stopgaps;
-    std::erase_if(stretches, [&](const protocol::Stretch& one) {
+    const GenerationId generation = generation_of(copy.record.version != 0 ? copy.record : record);
+    std::vector<Stretch> stretches = evidence.stopgaps;
+    std::erase_if(stretches, [&](const Stretch& one) {
       return force ? one.generation > generation : one.generation != generation;
     });
     if (!stretches.empty())
@@ -435,27 +428,24 @@ std::vector<control::Extension> plan_extensions(const Evidence& evidence, bool f
 }
 
 // Every history that can go on safely has the noted entry. After force, only that of its copy does.
-std::vector<control::Extension> needed_extensions(const Evidence& evidence, const Recovery& plan,
-                                                  std::vector<control::Extension> rehearsed) {
+std::vector<Extension> needed_extensions(const Evidence& evidence, const Recovery& plan,
+                                         std::vector<Extension> rehearsed) {
   const bool is_forced = plan.kind == Recovery::Kind::kForced;
   const Mark note = evidence.last_note(plan.parent);
-  std::erase_if(rehearsed, [&](const control::Extension& one) {
+  std::erase_if(rehearsed, [&](const Extension& one) {
     return !plan.record.names(one.witness.id) || (!is_forced && one.least < note);
   });
-  for (control::Extension& one : rehearsed) {
+  for (Extension& one : rehearsed) {
     one.dry_run = false;
     one.released = is_forced ? one.least.index : note.index;
   }
   return rehearsed;
 }
 
-void start_generation(Record& forced, std::vector<protocol::Notary> notaries, uint64_t unix_ms,
-                      uint64_t random) {
-  std::vector<protocol::Notary> former;
-  std::ranges::copy_if(forced.former_notaries, std::back_inserter(former), [&](const protocol::Notary& one) {
-    const auto is_in = [&](const auto& all) {
-      return std::ranges::count(all, one.disk, &protocol::Notary::disk) > 0;
-    };
+void start_generation(Record& forced, std::vector<Notary> notaries, uint64_t unix_ms, uint64_t random) {
+  std::vector<Notary> former;
+  std::ranges::copy_if(forced.former_notaries, std::back_inserter(former), [&](const Notary& one) {
+    const auto is_in = [&](const auto& all) { return std::ranges::count(all, one.disk, &Notary::disk) > 0; };
     return former.size() < kMaxFormerNotaries && !is_in(notaries) && !is_in(former);
   });
   forced.former_notaries = std::move(former);
@@ -465,4 +455,4 @@ void start_generation(Record& forced, std::vector<protocol::Notary> notaries, ui
   forced.generation_id = std::max(forced.generation_id + 1, drawn);
 }
 
-}  // namespace ccr::cli
+}  // namespace ccr::protocol::recovery
