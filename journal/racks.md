@@ -31,6 +31,9 @@ The rule is that a disk outside the rack has each reply. The choice is what happ
 It needed little that is new. For such a workload the hosts of a rack count as one disk, so W6 already keeps the witnesses in two racks, and logs beside the primary while one lags. W7 adds that the last witness outside is never set aside, as R12 says of the last witness.
 Nothing in a restore changed.
 
+With room in only one other rack, the workload first said `protected`, with a remark. But `protected` promises that no one host's death holds replies for a fill, so it is now `unprotected`, and asks for room every 10 s.
+Commands that wait for protection take that as the end, as they do for a missing third disk, and the primary may still return to its rack.
+
 Two witnesses in one other rack would also spare the wait for a fill. But that rack's loss would leave no disk with the image, so the second goes home instead.
 
 **Racks come from the list of hosts, and not from the record.** A member that carried its rack would have made the rule a pure function of the record. But 0.5.0 drops fields that it does not know, so two versions would sign different records under one number, and `set` would have to rewrite every member.
@@ -38,6 +41,17 @@ A rack that is not known counts as the primary's, so a gap costs time. A host th
 
 **The setting is a format.** The spec's `rack` becomes an object, which 0.5.0 cannot read anywhere, and etcd's value gets format 3. Values sort by their format first, so a swap that changes it compares against the stored one's.
 `set` refuses while any copy or notary is on such a host, since three old notaries would never seal that swap. It moves a witness out first, or replies would wait for the fill.
+
+## Cold paths
+
+On some networks the first packet to a peer that has been silent for half a minute is late by seconds. So every path of a failover was listed, and each turned out to carry beats already:
+the standby's to the five notaries (250 ms), to the far witness (200 ms) and to its member of etcd (2.5 s), and each gateway's to the standby (200 ms). A new notary is seated only once it has answered the primary.
+What is cold is a repair's first dial, and a call that is repeated at another member of etcd, which an election or that member's death would need.
+
+## The standby after a power cut
+
+On three racks of separate machines, every restored primary put its new standby in another rack, and moved it back 7 to 15 s later. It had dropped the old standby, whose process was gone, and so shunned that host for 10 s.
+Now a standby that this primary has never heard from counts nothing against its host. The price is one vain dial if that host is really dead, and still listed. A host that was silent is also forgiven once it is listed with a new boot.
 
 ## Status
 
