@@ -39,7 +39,50 @@ Now the newest entry is asked for again, and shows that the history is the same.
 | Lists read whole after a new connection | 47 s | 117 | 94,000 | 587 | 12 |
 | Now | 11.5 s | 36 | 22,000 | 130 | 0 |
 
-That is still over two cores while it lasts. A gateway reads all records again after any failure of etcd, which was the largest part of the slow reads' bytes.
+That is still over two cores while it lasts. A gateway read all records again after any failure of etcd, which was the largest part of the slow reads' bytes.
+
+## Gateways that read only their racks
+
+Each of 80 gateways also heard of every swap of 400 workloads. A record's key has no rack in it, and 0.5.0 must still find it there.
+
+| Option | Against |
+|---|---|
+| A watch for each workload | A connection for each, up to 1,000. And a gateway must still hear of new ones |
+| Several watches in one request | Over HTTP/1.1, Go's server may drop the rest of a body once it has begun to answer |
+| No watch, and polls | A failover after a silence would hear of its new primary later |
+| A small key for each workload under its rack | Every change costs each gateway a call |
+| **A copy of the record under its rack** | Each swap writes twice the bytes. Chosen |
+
+Only the last was built. A host of 0.5.0 writes no copy and deletes none, so a copy is never read alone. The gateway scans the names of changed records, and skips one only if another rack has a copy of that very revision.
+After a failure, a large fleet's gateways take turns at reading afresh, and their urgent checks grow rarer as an outage goes on.
+
+## 400 workloads
+
+Each call was then logged by its first key, with `bench/many-hosts idle kill-in-each-rack restart kill-standby --like-a-fleet --etcd-cores 6 --hosts 440 --racks 20 --gateways 4 --workloads 400 --unwatched 14 --outage 6`.
+That was one run on 32 cores, which the hosts filled. A call costs the three members together about 2 ms, whatever it asks.
+
+| | etcd's cores, most in a second | Core-seconds | Calls | Longest wait |
+|---|---|---|---|---|
+| At rest | 0.56 | | 315 a second | |
+| A primary dies in each rack | 3.8 | 25 | 10,500 | 0.08 s |
+| A standby host dies | 3.5 | 30 | 11,900 | 0.06 s |
+| A power cut of 6 s | 5.2 | 118 | 60,800 | 30 s |
+
+There was no election. These were mended afterwards, and not timed one by one:
+
+| Found | Now |
+|---|---|
+| Only resting copies put off their polls. 1,600 busy ones would make 530 look-ups a second, and their hosts 210 writes that prove etcd writable | Both are stretched in a large fleet. A report still tests etcd afresh |
+| 309 reads of all hosts, 104 MB | A host that has just started makes do with the racks nearby. Moves back, and moves for a gateway's sake, begin there too |
+| 171 reads of all gateways, 38 MB | A gateway that misses a primary keeps that list for a while |
+| 4,000 urgent checks by gateways | They back off |
+
+With those, a power cut of 105 hosts and 95 workloads on twelve cores took 6,600 calls and 8.4 core-seconds, and no client waited over 2.6 s. For each workload that is 70 calls, against 150, though that run had no outage and was not short of cores.
+On 420 separate machines each member still took 2 to 4.4 cores for the first 6 s, so **the target of two is missed**. Nearly all slow calls there read the three racks nearby, whose every entry had just changed.
+Next would be a roster that takes in only the hosts of its own records after a restart, and smaller entries.
+
+Two things failed. A copy that lacks its notaries was made to wait for their beats, against a storm of retries that does not exist: its test passed without it, since a record that a copy knows is read without them. It was taken out.
+And where etcd shares three crowded cores with 105 hosts, it keeps electing, and nothing came back from a power cut in 60 s. It needs cores of its own.
 
 ## One tick
 
