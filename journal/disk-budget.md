@@ -42,6 +42,8 @@ The earlier patch dropped an archive's hold on a short disk, which gave the arch
 The aim was to check 3 Z + 512 MiB. But Z is unknown then. With the memory in its place, a matcher of 16 GiB would need 48 GiB where it uses 5. With 0, hosts with a small `--log-limit` and a disk of 400 MiB, which the manual allowed, would be refused.
 Asking for 64 MiB beyond the memory was tried, and refused a `--disk` that had always worked. So it checks, as before, for the whole uncompressed image. That now is enough never to stop, since about 30 MiB of it are not heap.
 
+Z is known once the witnesses are filled. So each host adds up the rule for its own, and `create` at its end and `doctor` name what a disk lacks. That is a warning: below the rule a busy guest is only slower, and an idle one needs none of the 512 MiB.
+
 ## What it does not do
 
 - `create` reserves nothing for an image's growth, so images that all grow can still outgrow a disk.

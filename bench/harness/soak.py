@@ -90,7 +90,7 @@ class Soak:
 
 
 def levels_of(process: Process) -> Levels:
-    """A host's memory includes its guests', since all share their images with it."""
+    """A guest's image counts only on a standby's host, which touches all of it."""
     memory = read_usage(process.pid, "").memory_mib
     guests = sum(read_usage(pid, "").memory_mib["private"] for pid in children(process.pid))
     return {

@@ -1,0 +1,30 @@
+# Soaks
+
+`bench/rack --soak` repeats a backup and a failover beside an archive, on disks of the manual's size. Those were ext4 on loop devices in memory, so they show a lack of room, and not of speed. Each row is one run, of matchers with 256 MiB.
+
+| | Twenty, ten minutes of bursts | Two, an hour |
+|---|---|---|
+| Machine | 32 quiet EPYC vCPUs | Two cores beside compilers, so 10,000 requests a second each |
+| Backups, and kills, freezes and silent deaths | 6 and 6 | 12 and 12 |
+| Wrong answers, unequal copies, gaps at a failover, failovers without a fault | None | None |
+| Renewals, and those that ended in a merge | 683 and 6 | 119 and 0 |
+| Worst server's p99, and longest pause, ms | 248, 742 | 38, 393 |
+| Disks in use at most, by thirds, GiB | 20.0, 21.7, 21.5 | 4.0, 4.4, 4.4 |
+| etcd's database, MiB | 4.3, 11.4, 18.6 | 1.9, 2.5, 2.5 |
+| Memory, MiB | All processes: 7,094, 7,519, 8,211 | The primary's host that was never struck: 38, 41, 41 |
+
+The ten minutes did not get worse: the median server's longest wait in each 50 s lay between 246 and 369 ms, with the highest first.
+
+**Both runs failed the check for growth,** on one host that gained about 300 MiB. In the hour, its log shows it holding the struck workload's standby for half of the last third, since a workload waits longer after each move before it moves back. The other run's logs were not kept, but the size is an image's.
+A round now ends with `ccr rebalance`. Neither run was repeated.
+
+**Two things were not flat.**
+
+- etcd keeps up to ten minutes of history between compactions, so ten minutes cannot show its plateau. The hour did. The check now waits for half an hour.
+- Each matcher's own image grew from 276 to 366 MiB in the hour: by 16 in the first five minutes, and by about 4 in each of the last. Which of its structures that is was not traced. Its compressed size rose from 54 to 72 MiB, which is a fifth of its memory and not the tenth of a fresh one.
+
+## What a first try found
+
+At 25,000 requests a second those two cores were full. A merge at niceness 10 then got so little of them that it throttled its guest for 40 s, and replies were 18 s late. A merge now gives way at each wake-up, but keeps its share.
+On a disk of the manual's size every merge is one for room, and such a witness did not wait for a primary that was renewing the other. It merged, at twice the CPU. It now waits while more than 64 MiB are at hand.
+Unit tests show both changes. What either gains in a rack was not timed.
