@@ -48,6 +48,12 @@ Each entry records one decision: the problem, the options with their measurement
 - [one-disk](one-disk.md): A shared disk's 10,000 appends a second, and the write to try next
 - [load-client](load-client.md): The load client's own cost
 - [edge](edge.md): The load client and the gateway in a burst
+- [fewer-packets](fewer-packets.md): A burst's cores by role, and why shut windows, slices and other boosts did not move its p99
+- [the-bad-minute](the-bad-minute.md): Why one long run in two or three is far slower
+- [stalls-and-shares](stalls-and-shares.md): A stall is no narrow link
+- [replaying-lines](replaying-lines.md): Restores and verifies that keep lines as lines
+- [storage-in-the-simulator](storage-in-the-simulator.md): The shipped logs in the simulator
+- [soak](soak.md): Long runs on disks that are as small as the manual allows
 - [where-the-time-goes](where-the-time-goes.md): Each stage of a reply beside its limit, on separate machines and on one
 - [rhythm](rhythm.md): When a primary reads its address, the burst's roofline, and which mechanisms for a crowded machine stay
 

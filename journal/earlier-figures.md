@@ -441,3 +441,14 @@ Their method:
 | Load | 25,000 requests a second for each matcher. A burst is four times that for 200 ms. With twenty, the client itself sends late, and that counts as latency. |
 | A kill in a burst | `--guests 10 --fault kill --load-arg='--burst-at=0.95 --burst-at=2.95'` |
 | Checks | Every answer of every rack was right, and its copies were equal. But for the marked runs, without faults each workload stayed `protected`: by its primary's count in 0.5.0, and by samples in 0.4.0. |
+
+## The key-value store on 0.5.0
+
+Requests a second by `bench/kv --rounds 400`, as medians of three alternating runs of ddc3932. Valkey syncs each SET, and waits for its replica.
+
+| | Valkey | `ccr-kv` | Ratio | Target |
+|---|--:|--:|--:|---|
+| SET, 1 client | 1,187 | 1,270 | 1.07 | Met: 1 |
+| SET, 50 clients | 16,474 | 44,543 | 2.70 | Missed: 3 |
+| GET, 1 client | 26,667 | 2,326 | 0.09 | |
+| GET, 50 clients | 65,789 | 48,662 | 0.74 | |

@@ -374,3 +374,30 @@ Give a primary four cores. With two, a burst fills them, and the median server's
 | Bare round trips | TCP from each client's machine through its primary's to the standby's and back, in Python, 50 times a second, beside the load |
 
 [The steps](../bench/harness/fleet/README.md) work on any set of machines.
+
+## Many small workloads on 0.5.0, and soon after
+
+`bench/many-hosts` ran these on one virtual machine with 32 AMD EPYC cores, with under 1% of its time stolen. The guests are `ccr-kv`, the disks tmpfs, and each client asks twice a second and checks every answer.
+Unless a row says otherwise, 200 workloads, twelve hosts, two gateways and etcd shared eight cores. Each figure is one run.
+
+| Case | Arguments | Result | Target |
+|---|---|---|---|
+| An idle workload, over all hosts and gateways | `idle --primary host0` | 0.297% of a core. etcd takes 0.22 core, of which 0.16 needs no call. | 0.3% |
+| `ccr status` | `report` | 0.25 s | |
+| The host of all 200 primaries is killed | `kill --primary host0` | Longest wait 0.79 and 0.83 s in two runs. All were `protected` again after 12 s. | 1 s |
+| All hosts of 400 are killed and started, on 32 cores | `restart --workloads 400` | Longest wait 5.6 s | 10 s |
+| 400 are created on 420 hosts, on 32 cores | `idle report stall-etcd elect --hosts 420 --racks 20 --workloads 400` | None failed, in three runs. In the last, etcd took 0.41 core, and `ccr status` 0.45 s | None fails |
+| Twenty dense guests are created on one standby, on 32 cores | `bench/rack --guests 0 --writers 20:records` | Each waited its turn | None fails |
+| 2,000 on 51 hosts, on 32 cores | `idle report --hosts 51 --racks 3 --workloads 2000` | All `protected`, at 0.27% of a core each. etcd took **1.2 cores**, and `ccr status` **1.03 s** | 0.5 core and 1 s: **missed** |
+| etcd stalls for 5 s, or changes its leader, under those | `stall-etcd elect` | Longest wait 50 ms, and no copy moved | Unnoticed |
+| 400 standbys stall together, on 32 cores | `bench/stall-together` | Longest wait 0.55 s. etcd got 381 calls a second, against 199 before. With repeated stalls it got 751, and 33 copies moved | No flood |
+| 2,000 are created on 1,000 hosts, on 32 cores | `idle --hosts 1000 --racks 25 --gateways 1 --workloads 2000 --parallel 24` | Each became `protected`, in 122 s. At rest they took 30 cores, 31,000 threads and 25 GB. | |
+| `ccr status` of those | `report` | **The machine ran out of cores, and then of threads.** There was no answer in 60 s, and [the fleet had not recovered](crowds.md#1000-hosts-on-one-machine) when the run ended. | 1 s: **missed** |
+
+`ccr status` asked all hosts at once in these runs, and now asks 32 at a time. These ran later, on twelve cores of a busy machine, with `--like-a-fleet --hosts 420 --racks 20`:
+
+| Case | Arguments | Result | Target |
+|---|---|---|---|
+| `ccr status` | `report --workloads 400` | 0.52 s | 1 s |
+| All hosts are killed and started | `restart --workloads 120 --etcd-cores 4` | All were served 7.8 s after the last start. etcd took 36 core-seconds, and had no election | 15 s; under two cores: **missed** |
+| A standby host is killed | `kill-standby --workloads 120 --etcd-cores 4` | Longest wait 24 ms | 100 ms |

@@ -15,8 +15,6 @@ None of these has been shown to lose a reply or to give a wrong one. Each goes o
 | No restore within 30 s | Once, in `test_a_witness_that_restored_on_its_own_host…`, at a load of 120 | [Four notaries would explain it](crowds.md#a-restore-that-never-came), but only if the fifth host was silent for the whole test |
 | The black-box check "replicas are kept" fails | In one run of twelve of a link that collapses | An idle neighbour [sends no reminder](link-sharing.md#a-collapse-is-no-cut), or the way back is full too. The replica steps aside, and lags until [its backlog has crossed](bugs/bug-311-guest-outruns-a-laggard.md) |
 | A witness's host keeps over 12 MiB after its load has ended | Once, in `test_a_witness_shrinks_after_its_merges` | A link's large queues, which are now returned. It was not reproduced |
-| etcd with TLS stayed out of reach for four minutes, until everything was stopped. No lease was renewed at the member that was watched | Once, when [24 hosts, 20 matchers and etcd](operators-run.md) filled the three cores that they shared | Handshakes keep it down, as in [bug 291](bugs/bug-291-etcd-retry-storm.md). That member took 1,200 new connections, and libcrypto led the hosts' profile |
-| A workload stays `unprotected` for 70 s | Once, with small disks | Its standby had the only host with room for a far witness, and did not move |
 | An archive names a gap, though no reply is missing | Once, in a rolling upgrade, while four hosts ran 0.5.0 | |
 | `recover --as` refuses unless three hosts have room for a witness | While hosts were gone | It shares `create`'s check, which its dry run lacks |
 | Six silent deaths at once, and no takeover in 60 s while they stayed down | Once, in `bench/rack --burst --in-bursts --fault silent:6` | Three of a workload's five notaries were among them, in a cluster of one rack |
@@ -25,20 +23,26 @@ None of these has been shown to lose a reply or to give a wrong one. Each goes o
 | A recovery that takes stopgap logs for over 30 s is joined by the unaided one, and either may fail with "does not fit the copy's log" | `recover --force`, 120 MiB of log, 18 MiB free | Nothing is lost. Let one extension of a witness run at a time |
 | A backup that is cut off for room says only "the peer closed the connection" | Heavy writes, a disk of twice the image | The host's log has the cause. Send it to the command, and likewise for `create --from` |
 | Stretches of replies at 120 to 200 ms | ccr-kv with an address, 60 kB values, a disk of 230 MB, a crowded machine | Not traced; probably merges that slow the guest |
-| etcd takes 2.5 cores through a power cut | 420 hosts as processes, with 120 workloads | Gateways read all records again after any failure of etcd |
 | A standby that freezes in a burst costs 400 to 540 ms | A crowded machine | Its excuse in a surge |
-| All twenty servers wait 0.9 s in one burst of twelve | [Separate machines](where-the-time-goes.md#after-the-first-speed-work), with 1.4 cores stolen from the standby | Each sent the standby a fifth of its usual peak meanwhile, so its share of the link may have fallen too far |
-| 6% of a server's datagrams never arrive | Half an hour of `tests/ops/desk-day`, on two crowded cores | The receiver. On twelve cores 50 in a million were lost |
+| 6% of a server's datagrams never arrive | Half an hour of `tests/ops/desk-day`, on two crowded cores | The receiver. Two runs of a minute lost under 0.05%, in failovers. It now prints the receiver's overflows |
+| One `create` of fifteen fails before its host hears of it | Once, seconds after [a fleet's first start](twenty-racks.md#the-rehearsals). The reason was not kept | |
+| etcd takes 2 to 4.4 cores a member for 6 s after a power cut | [Twenty racks](twenty-racks.md) | Nearly all slow calls [read the racks nearby](host-lists.md) |
+| Nothing is back 60 s after a power cut, and etcd elects all the while | Twice, with etcd and 105 hosts on three crowded cores. With three cores of its own, it took 2.6 s | |
+| Fifty clients' GETs of 16 kB from Redis run half as fast by address as through a gateway | `bench/kv` | |
 
 ## Found by reading
 
 - `ccr cp --follow` and `ccr archive` end if they start during an outage, so their service must restart them.
 - `create --from` an archive decodes every reply, to skip the connections' changes (bug 2701). That has not been timed.
-- Restores can pass a host's `--memory`, since logs' tails and witnesses' reads are not booked.
-- An old copy still blocks its successor on a file system that fits only one image.
+- A restored primary keeps up to 8 MiB of log until its first release, which is not booked against `--memory`.
+- A workload that was created beside 0.5.0 never gets [split lines](split-lines.md), short of a backup and `create --from`.
+- A request that exactly fills its ration's window can still cost a server with a `main` one hold of 250 ms (bug 6401).
+- A crash behind a spinning queue still halts the workload if over 15 ms of work comes before it in one batch, or if the spinner is a bare load that counts (bug 6301).
+- `ccr cp /proc/version NAME:X` writes an empty file, and `apply` calls a changed `env` a difference "in: file".
+- In a large fleet, a host that started under 46 s ago does not see a spare standby host beyond the next two racks, while those have room.
+- Many `set --survive rack` at once choose from the same stale loads, and so herd witnesses.
+- A far witness that stays slow, but answers, is waited for, though the standby's disk could stand in.
 - `set --port` refuses a workload with an address.
-- A workload with `--survive rack` whose second witness is at home says `protected`, though the death of the one outside holds its replies for a fill.
-- Workloads behind gateways lack [split lines](split-lines.md), since a host of 0.5.0 may be their replica.
 - A host that `recover --hosts --force` left out no longer exposes a rollback when it returns.
 - `recover --hosts` asks for a whole `--memory` of disk, and with `--all` counts the same room for every workload.
 - One search of a matcher's session's fills, or a Logon's doubt of them, can take 1,048,576 steps in a callback. A search took 65 to 70 ms, and a trader with a million unconfirmed fills can repeat it after 16 ms. It delays all others, and reorders nobody.
@@ -53,11 +57,9 @@ None of these has been shown to lose a reply or to give a wrong one. Each goes o
 - CMake's `INTERPROCEDURAL_OPTIMIZATION` fails to build a static library, since CMake takes `ccr-` for a toolchain's prefix. Setting `CMAKE_CXX_COMPILER_AR` and `CMAKE_CXX_COMPILER_RANLIB` gets round it.
 - `-Wl,--exclude-libs,libstdc++.a` leaves a program without a guest.
 - `archive --all` repeats the check of a store's overlapping writes every 30 s after a refusal, so a store that fails it only sometimes will pass in the end.
-- An archive gets a gap, which it names, if the only host with its log is away for over 30 s, as in a reboot.
-- If witnesses that are kept for an archive fill the disks, and the workload then lacks two that work, neither the archiver nor `--forget` may free them.
 - A `create` while the only other disk is away waits until it is back, but blames "no host has room for a witness", and `doctor` calls the cluster one of a single disk.
 - A host listens before it lists itself. If a witness's folder was moved to the other witness's disk, and its host cannot reach etcd, the primary counts two disks until it is listed.
-- A retired host stays in `known-hosts` for good, so an archiver's search for a former witness always waits its 30 s.
+- A retired host stays in `known-hosts` for good, so an archiver that lacks log waits for it too, until `--accept-gap` or half a log limit.
 - `verify` compares only memory, so a replica whose held output differs passes.
 - A primary that was long cut off from its replicas, and goes on with no takeover, notices a gateway's death only 5 s later.
 - A gateway that is over 256 MiB behind, and still takes output, paces the guest for everybody.
@@ -66,6 +68,7 @@ None of these has been shown to lose a reply or to give a wrong one. Each goes o
 
 ## Thinly tested
 
+- What depends on a fleet of over 50, such as turns after a start and rarer polls, has only `bench/many-hosts`.
 - The simulator has its own copy of a gateway's objection, so only the black box runs the real fix of [bug 382](bugs/bug-382-lost-forced-record.md).
 - Nothing tests that a host opens a folder before deleting it, or that `recover` outwaits a restore that is refused.
 - The simulator's guest never makes 16 MiB of output, so a slow gateway's held input meets no failover there.

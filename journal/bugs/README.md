@@ -575,5 +575,18 @@ Each of these has a page, which says how far it is fixed:
 - [2601](bug-2601-early-merge-releases-a-fills-entries.md): a merge made a fill's entries pass for released
 - [2602](bug-2602-restore-waits-for-the-dead-standby.md): a restored workload waits for its dead standby (open)
 - [2701](bug-2701-archive-of-an-address-does-not-restore.md): the archive of a workload with an address did not restore
+- [5901](bug-5901-a-client-holds-the-guest-after-an-outage.md): after an outage, one client can hold an address's guest
+- [5902](bug-5902-a-flood-from-the-subnet-keeps-new-clients-out.md): a SYN flood from the address's own subnet kept new clients out
 - [6101](bug-6101-new-standby-misses-its-swap.md): a standby that had just joined took a second to take over
 - [6102](bug-6102-frozen-disk-delays-restores.md): one host's frozen disk delayed other workloads' repairs by half a minute
+- [6103](bug-6103-old-copy-fills-the-only-disk.md): an old copy keeps its successor off a disk that fits one image (open)
+- [6104](bug-6104-archive-gives-up-on-a-reboot.md): an archive got a gap while the host with its log rebooted
+- [6105](bug-6105-nothing-frees-an-archives-witnesses.md): nothing freed the witnesses that were kept for an archive
+- [6106](bug-6106-standby-keeps-the-witnesss-host.md): a standby kept the only host with room for a far witness
+- [6107](bug-6107-overcommitted-restore-never-evicts.md): with `--overcommit`, a workload that was down never evicted
+- [6301](bug-6301-crash-behind-a-spinning-queue.md): a crash behind a spinning queue halted the workload
+- [6302](bug-6302-naps-in-timestamped-work.md): work that read the clock ran twenty to forty times as slowly
+- [6303](bug-6303-datagrams-after-the-lease.md): datagrams could leave after the lease
+- [6304](bug-6304-cp-overwrote-a-followed-journal.md): `ccr cp` overwrote a journal that was being followed
+- [6305](bug-6305-a-spinner-for-each-client.md): each new spinning thread stopped all clients for a second
+- [6401](bug-6401-long-requests-waited-for-seconds.md): a long request to a server with a `main` waited for seconds
