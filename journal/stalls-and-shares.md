@@ -85,3 +85,4 @@ With both, the worst wait during the fills fell from 364 ms to 253 with `--uplin
 
 - A far witness whose disk stays slow is waited for. One on a machine with a third of its time stolen answered in 40 ms at the median and 200 at the p99. Only stalls of its thread count towards a move.
 - Why the standby's answer came 1.5 ms after a far witness's was not measured. By the code it acknowledges before it applies, and no credit bound at that rate, which leaves the tunnel that twenty streams share.
+- Dense guests were not worked on. In one run of `bench/link --scale 0.2 --seconds 4` on twelve cores, `noise` used 95.7% of the link. In `neighbours` it used 95%, and the matchers' p99 rose from 0.8 ms to 6.5, which misses twice and was not traced.
