@@ -69,7 +69,7 @@ With 400 sessions at 20,000 requests a second, the three kills that were read pa
 
 ## What is missing
 
-1. The pause in a burst misses its targets, and about 95 of its 200 deaths have been run: see [recall.md](recall.md).
+1. The pause in a burst misses its targets: see [recall.md](recall.md).
 2. A gateway exposes a copy whose disk went back (R8). An address does so only for a connection whose peer acknowledges too much, and it resets that one and serves on.
 3. Slow peers' output counts in `MemoryBudget`, but does not spill, and its bound of 1 GiB does not shrink with the host's room.
 4. A client link that keeps its carrier and passes nothing is not noticed.

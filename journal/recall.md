@@ -1,5 +1,7 @@
 # Handing a successor the input that was not committed
 
+The first design gave back one segment of each connection. [What ships](#the-whole-flight) gives back all.
+
 A kill paused an address's clients for 252 to 274 ms, against about 30 through gateways. The takeover was done after 80. The rest was the clients' own timer: a request that the dead host had not committed is lost, and Linux resends it after 200 ms. With 200 sessions some request always is. Each switchover cost the same.
 
 ## What makes Linux resend early
@@ -79,8 +81,70 @@ These are of `LongestWaitInEachFault`, with four peers and 25 faults of each kin
 
 So with loss the bound of a second is missed, and recall makes the worst case worse. A lost packet outlasts the narrow window. Holding it longer helps, but would stall any TCP that does not use so small a window, and none but Linux was tried.
 
+## The whole flight
+
+| Change | Why |
+|---|---|
+| The filter keeps the last 4 MiB of input and SYNs in one ring, and gives back what is unacknowledged | No client resends, so none loses its window or its rate. Asking by connection went, and with it the narrow window before a recall. The asker proves by a keyed hash that it is a copy |
+| A successor makes its sockets at once, muted, and feeds its guest | The lease's 66 ms were idle. It is not done after an outage, where a peer may be ahead of the checkpoint, and a guest with a `main` is fed only from the first release |
+| A standby catches packets from 150 ms of silence on (T8) | With 200 ms of patience, the clients' first timeout went to the dead machine, and their second came at 600 |
+| An inherited connection's backlog passes without a sample | **I had blamed the clients' congestion windows for those three or four commits. It was `Ration`,** which cut each backlog to 64 bytes, and let that grow eightfold in a commit |
+| One pair of packet sockets for a host, opened first | Linux waits for a grace period as it closes each, before the replicas' links. With several addresses, a kill was noticed after 73 to 88 ms, and a neighbour's clients waited 150. Now the successor leads after about 45, and they wait 70 |
+| A takeover counts as a surge | Its gain was not measured |
+
+A ring for each connection would need up to 256 KiB each. Shipping the raw ring to the successor's process would halve the frames, but repeat TCP's checks there. Neither was built.
+
+The first catch also took a halted workload's address, whose owner has no lease to claim it back with. It now needs a fresh read of the record.
+
+### Deaths in bursts
+
+`bench/rack --burst --in-bursts --resident 128MiB --witness-dir tmpfs --fault F --tries N`, on 32 vCPUs of AMD EPYC. Three racks of seven ran side by side, on ten cores each. In those, a host often had two primaries when it died.
+
+| Guests, and fault | Primaries that died | Longest wait: median, worst, ms | A new connection's | The others' p99, and in a burst with no death |
+|---|--:|---|---|---|
+| 20, silent | 25 | 461, 559 | 1,033 | 109, 111 |
+| 20, kill, with 11% of the CPU stolen† | 13 | 471, 10,557 | 231 | 143, 1,633 |
+| 7, kill | 76 and 36 | 478, 1,278 and 462, 781 | 221 and 210 | 166, 158 and 173, 201 |
+| 7, silent | 72 and 38 | 514, 2,158 and 544, 1,709 | 1,039 | 139, 177 and 158, 266 |
+
+† It ended at a failover that had no fault. Its bursts with no death were overloaded too. The wait of 10 s was not traced.
+
+The other 247 deaths dropped no connection, and every answer was right. **The targets of 200 and 450 ms, and of a second at worst, are missed.** The p99 is the median server's worst 100 ms.
+
+A build with switches gave each change's own gain, as the median of five deaths among seven guests:
+
+| | All | With the sample | No early sockets | No catch |
+|---|--:|--:|--:|--:|
+| Kill | 399 | 590 | 396 | |
+| Silent | 488 | 560 | | 519 |
+
+So early sockets gain nothing where cores are short. The standby's patience was 120 ms here, so the catch had little to do.
+
+These are ms from the fault, for three deaths of each kind among twenty guests:
+
+| | Verdict | Leads | Has its sockets | First release | First new reply | Longest wait |
+|---|---|---|---|---|---|---|
+| Kill | 40 to 99 | 65 to 163 | 82 to 172 | 144 to 248 | 165 to 274 | 310 to 460 |
+| Silent | 120 to 129 | 130 to 157 | 139 to 172 | 183 to 213 | 216 to 234 | 363 to 447 |
+
+What is left is the crowded machine. Each step waits for a core, and then 1.6 to 1.9 MB of input take another 100 ms or more. That backlog is served by connection and not by age, so the last connection's oldest request waits for all of it.
+With three guests at a fifth of the rate, on three cores, a kill cost 96 to 121 ms and a silent death 291 to 306.
+
+Six silent deaths at once took 305 ms at a fifth of the rate. For a second round, the benchmark found no six hosts that spared every workload its replicas and a quorum of notaries.
+The rack has only two hosts that take no primaries, so three of each workload's five notaries are on hosts that may die. That fits the one run with no takeover, whose logs were not kept.
+
+### Large messages again
+
+`LongestWaitInEachFault`, with four peers of 100 kB, as the median and the worst in ms. With 1% loss each way there were 150 faults of each kind, and otherwise 20. The rig's kill includes the loading of a filter.
+
+| Loss | Kill | Cut off | Freeze | Power cut |
+|---|---|---|---|---|
+| None | 192, 284 | 156, 196 | 156, 213 | 367, 467 |
+| 1% | 296, 574 | 254, 473 | 243, 691 | 447, **2,504** |
+
+A dead machine gives nothing back, so there the client's own timers still decide, and each of three runs had a wait of over a second.
+
 ## Next
 
-- Give back the whole flight, and not its last segment. Nothing would be resent, so no client would lose its congestion window or its rate, and the narrow window could go.
-- Take input during the 66 ms, so that the guest works the backlog off meanwhile.
-- Keep the last SYNs too.
+- Serve a takeover's backlog in the order of its arrival, which the ring knows.
+- Find what the first release waits for after a kill. It comes 60 to 80 ms after the sockets.

@@ -125,9 +125,9 @@ TEST_F(Fleet, IsComparedWithWhatRuns) {
   running[1].port = 9;
   EXPECT_THAT(cli::plan_fleet(fleet, running).changes.at(0).settings, ElementsAre("memory", "port"));
   running[1].address = "10.0.5.17/24";
-  EXPECT_THAT(cli::plan_fleet(fleet, running).conflicts,
-              ElementsAre("b differs from the file in: address, memory, port"));
-  EXPECT_TRUE(cli::plan_fleet(fleet, running).changes.empty());
+  EXPECT_THAT(cli::plan_fleet(fleet, running).conflicts, ElementsAre());
+  EXPECT_THAT(cli::plan_fleet(fleet, running).changes.at(0).settings,
+              ElementsAre("address", "memory", "port"));
 }
 
 TEST_F(Fleet, MistakesAreNamed) {
