@@ -465,7 +465,7 @@ Each of these has a page, which says how far it is fixed:
 - [728](bug-728-own-log-fills-every-disk.md): ccr's own logs fill every disk
 - [729](bug-729-standby-takes-the-spare-from-a-restore.md): a new standby took the only host for a restore
 - [730](bug-730-full-of-merged-log-never-reopens.md): a witness that is full of merged log never opens again
-- [731](bug-731-handshakes-keep-etcd-down.md): TLS handshakes kept etcd down after an overload had ended (open)
+- [731](bug-731-handshakes-keep-etcd-down.md): TLS handshakes kept etcd down after an overload had ended
 - [732](bug-732-slow-backup-fills-the-disk.md): a slow backup fills the disk
 - [733](bug-733-large-sectors.md): `doctor` passed a disk on which no witness can be kept
 - [734](bug-734-openssl-settings.md): a hardened `openssl.cnf` broke links, or aborted ccr
@@ -518,9 +518,9 @@ Each of these has a page, which says how far it is fixed:
 - [1203](bug-1203-force-takes-a-laggard.md): force could take a laggard over a copy in sync
 - [1204](bug-1204-rival-forced-recoveries.md): of two forced recoveries that did not see each other, a wrong clock let the earlier win
 - [1205](bug-1205-right-disk-after-force.md): after force took a disk's old snapshot, the right disk was deleted or halted the workload
-- [1206](bug-1206-floor-ahead-of-the-log.md): a power cut just after a takeover, with the far witness lost, needs force (open)
+- [1206](bug-1206-floor-ahead-of-the-log.md): a power cut just after a takeover, with the far witness lost, needs force
 - [1207](bug-1207-last-witness-comes-back-empty.md): a power cut that costs the only witness in sync needs an operator
-- [1208](bug-1208-status-shows-a-half-signed-swap.md): `status` may show a swap that is not sealed (open)
+- [1208](bug-1208-status-shows-a-half-signed-swap.md): `status` may show a swap that is not sealed
 - [1209](bug-1209-dry-run-forgotten.md): force forgot its dry run when a notary with a later note returned
 - [1220](bug-1220-moved-witness-counts-as-a-second-disk.md): a witness that is moved beside the other counts as a second disk
 - [1240](bug-1240-restarts-that-dropped-a-save.md): more restarts succeeded though they dropped a save
@@ -573,7 +573,7 @@ Each of these has a page, which says how far it is fixed:
 - [1902](bug-1902-a-closed-address-takes-input.md): an address acknowledged input for two minutes after the guest's close
 - [1903](bug-1903-a-probe-passes-for-a-syn-cookie.md): one lost ACK broke a dial to a listener with SYN cookies
 - [2601](bug-2601-early-merge-releases-a-fills-entries.md): a merge made a fill's entries pass for released
-- [2602](bug-2602-restore-waits-for-the-dead-standby.md): a restored workload waits for its dead standby (open)
+- [2602](bug-2602-restore-waits-for-the-dead-standby.md): a restored workload waits for its dead standby
 - [2701](bug-2701-archive-of-an-address-does-not-restore.md): the archive of a workload with an address did not restore
 - [5901](bug-5901-a-client-holds-the-guest-after-an-outage.md): after an outage, one client can hold an address's guest
 - [5902](bug-5902-a-flood-from-the-subnet-keeps-new-clients-out.md): a SYN flood from the address's own subnet kept new clients out
