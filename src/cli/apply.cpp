@@ -160,9 +160,7 @@ class ApplyCommand : public Command {
       return run_jobs(dry_run_ ? 0 : running.size(), kParallelChecks, cluster.stop,
                       [&](size_t index) { return check_running(cluster, running[index]); });
     }
-    return fail(
-        "--upgrade changes a program, its arguments and its files; a workload with an address keeps its "
-        "ports");
+    return fail("--upgrade changes a program, its arguments and its files");
   }
 
  private:
