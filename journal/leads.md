@@ -23,7 +23,7 @@ None of these has been shown to lose a reply or to give a wrong one. Each goes o
 | A recovery that takes stopgap logs for over 30 s is joined by the unaided one, and either may fail with "does not fit the copy's log" | `recover --force`, 120 MiB of log, 18 MiB free | Nothing is lost. Let one extension of a witness run at a time |
 | A backup that is cut off for room says only "the peer closed the connection" | Heavy writes, a disk of twice the image | The host's log has the cause. Send it to the command, and likewise for `create --from` |
 | Stretches of replies at 120 to 200 ms | ccr-kv with an address, 60 kB values, a disk of 230 MB, a crowded machine | Not traced; probably merges that slow the guest |
-| A standby that freezes in a burst costs 400 to 540 ms | A crowded machine | Its excuse in a surge |
+| In `neighbours` the matchers' p99 rises from 0.8 to 6.5 ms | One run at a fifth of the scale, on twelve cores | |
 | 6% of a server's datagrams never arrive | Half an hour of `tests/ops/desk-day`, on two crowded cores | The receiver. Two runs of a minute lost under 0.05%, in failovers. It now prints the receiver's overflows |
 | One `create` of fifteen fails before its host hears of it | Once, seconds after [a fleet's first start](twenty-racks.md#the-rehearsals). The reason was not kept | |
 | etcd takes 2 to 4.4 cores a member for 6 s after a power cut | [Twenty racks](twenty-racks.md) | Nearly all slow calls [read the racks nearby](host-lists.md) |
@@ -41,6 +41,7 @@ None of these has been shown to lose a reply or to give a wrong one. Each goes o
 - `ccr cp /proc/version NAME:X` writes an empty file, and `apply` calls a changed `env` a difference "in: file".
 - In a large fleet, a host that started under 46 s ago does not see a spare standby host beyond the next two racks, while those have room.
 - Many `set --survive rack` at once choose from the same stale loads, and so herd witnesses.
+- For a second after any late echo, a silent standby does not step aside, so its death can cost 500 ms.
 - A far witness that stays slow, but answers, is waited for, though the standby's disk could stand in.
 - `set --port` refuses a workload with an address.
 - A host that `recover --hosts --force` left out no longer exposes a rollback when it returns.

@@ -28,6 +28,7 @@ In the second, of 54c8302b, one `create` of fifteen failed before its primary's 
 ## The run
 
 [The fleet's page](../docs/fleet.md) has the table. Only 500 machines could be had, so there were three gateways in a rack and not four, and five racks had no spare.
+That build let fills flood a link that is slower than its `--uplink`, as these were. It is [mended](stalls-and-shares.md), but the waits after a standby's death include it.
 I had expected etcd, or cold paths to far notaries, to give trouble. Neither did. Nearly every miss leads to stolen CPU, and to what ccr does about it.
 
 | A minute with bursts, ms, by server: half / 90% / last | Typical | Slowest 1% |

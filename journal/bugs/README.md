@@ -573,7 +573,7 @@ Each of these has a page, which says how far it is fixed:
 - [1902](bug-1902-a-closed-address-takes-input.md): an address acknowledged input for two minutes after the guest's close
 - [1903](bug-1903-a-probe-passes-for-a-syn-cookie.md): one lost ACK broke a dial to a listener with SYN cookies
 - [2601](bug-2601-early-merge-releases-a-fills-entries.md): a merge made a fill's entries pass for released
-- [2602](bug-2602-restore-waits-for-the-dead-standby.md): a restored workload waits for its dead standby
+- [2602](bug-2602-restore-waits-for-the-dead-standby.md): a restored workload blames its dead standby for a wait that W6 demands
 - [2701](bug-2701-archive-of-an-address-does-not-restore.md): the archive of a workload with an address did not restore
 - [5901](bug-5901-a-client-holds-the-guest-after-an-outage.md): after an outage, one client can hold an address's guest
 - [5902](bug-5902-a-flood-from-the-subnet-keeps-new-clients-out.md): a SYN flood from the address's own subnet kept new clients out
