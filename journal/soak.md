@@ -21,7 +21,7 @@ A round now ends with `ccr rebalance`. Neither run was repeated.
 **Two things were not flat.**
 
 - etcd keeps up to ten minutes of history between compactions, so ten minutes cannot show its plateau. The hour did. The check now waits for half an hour.
-- Each matcher's own image grew from 276 to 366 MiB in the hour: by 16 in the first five minutes, and by about 4 in each of the last. Which of its structures that is was not traced. Its compressed size rose from 54 to 72 MiB, which is a fifth of its memory and not the tenth of a fresh one.
+- Each matcher's own image grew from 268 to 371 MiB in the hour: by 19 in the first five minutes, and by 11 in the last ten. Which of its structures that is was not traced. Its compressed size rose from 54 to 72 MiB, which is a fifth of its memory and not the tenth of a fresh one.
 
 ## What a first try found
 
