@@ -18,8 +18,8 @@ None of these has been shown to lose a reply or to give a wrong one. Each goes o
 | An archive names a gap, though no reply is missing | Once, in a rolling upgrade, while four hosts ran 0.5.0 | |
 | `recover --as` refuses unless three hosts have room for a witness | While hosts were gone | It shares `create`'s check, which its dry run lacks |
 | Six silent deaths at once, and no takeover in 60 s while they stayed down | Once, in `bench/rack --burst --in-bursts --fault silent:6` | Three of a workload's five notaries were among them, in a cluster of one rack |
-| After an outage, one client holds an address's whole guest for 11 s, and for over 100 s with 1% loss and repeated faults | [The address's test](address-tested.md) | Its retransmission timer has backed off. An ICMP error as in RFC 6069 might undo that. `ccr status` does not name the wait |
-| With 1% loss, a client that sends 100 kB messages waits up to 3.7 s in a failover at an address | [Recall](recall.md) | Its own TCP's timers |
+| A wait of 10.6 s, and a needless failover | Once, in `bench/rack --guests 20 --burst --in-bursts --fault kill`, with 11% of the CPU stolen | Overload: its bursts with no death had a p99 of 1.6 s. No logs were kept |
+| With 1% loss, a client that sends 100 kB messages waits up to 2.5 s when a primary's whole machine dies | [Recall](recall.md) | Its own TCP's timers |
 | A recovery that takes stopgap logs for over 30 s is joined by the unaided one, and either may fail with "does not fit the copy's log" | `recover --force`, 120 MiB of log, 18 MiB free | Nothing is lost. Let one extension of a witness run at a time |
 | A backup that is cut off for room says only "the peer closed the connection" | Heavy writes, a disk of twice the image | The host's log has the cause. Send it to the command, and likewise for `create --from` |
 | Stretches of replies at 120 to 200 ms | ccr-kv with an address, 60 kB values, a disk of 230 MB, a crowded machine | Not traced; probably merges that slow the guest |
@@ -43,7 +43,6 @@ None of these has been shown to lose a reply or to give a wrong one. Each goes o
 - Many `set --survive rack` at once choose from the same stale loads, and so herd witnesses.
 - For a second after any late echo, a silent standby does not step aside, so its death can cost 500 ms.
 - A far witness that stays slow, but answers, is waited for, though the standby's disk could stand in.
-- `set --port` refuses a workload with an address.
 - A host that `recover --hosts --force` left out no longer exposes a rollback when it returns.
 - `recover --hosts` asks for a whole `--memory` of disk, and with `--all` counts the same room for every workload.
 - One search of a matcher's session's fills, or a Logon's doubt of them, can take 1,048,576 steps in a callback. A search took 65 to 70 ms, and a trader with a million unconfirmed fills can repeat it after 16 ms. It delays all others, and reorders nobody.
@@ -69,6 +68,7 @@ None of these has been shown to lose a reply or to give a wrong one. Each goes o
 
 ## Thinly tested
 
+- `ccr-sim` does not model a standby's catch of packets (T8). No test repeats the overload of bug 731.
 - What depends on a fleet of over 50, such as turns after a start and rarer polls, has only `bench/many-hosts`.
 - The simulator has its own copy of a gateway's objection, so only the black box runs the real fix of [bug 382](bugs/bug-382-lost-forced-record.md).
 - Nothing tests that a host opens a folder before deleting it, or that `recover` outwaits a restore that is refused.
