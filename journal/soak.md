@@ -16,7 +16,7 @@
 The ten minutes did not get worse: the median server's longest wait in each 50 s lay between 246 and 369 ms, with the highest first.
 
 **Both runs failed the check for growth,** on one host that gained about 300 MiB. In the hour, its log shows it holding the struck workload's standby for half of the last third, since a workload waits longer after each move before it moves back. The other run's logs were not kept, but the size is an image's.
-A round now ends with `ccr rebalance`. Neither run was repeated.
+A round now ends with `ccr rebalance`. Two matchers then passed for nine minutes with six failovers, and that host had 7, 8 and 9 MiB. Neither long run was repeated.
 
 **Two things were not flat.**
 
