@@ -20,8 +20,9 @@ None of these has been shown to lose a reply or to give a wrong one. Each goes o
 | Six silent deaths at once, and no takeover in 60 s while they stayed down | Once, in `bench/rack --burst --in-bursts --fault silent:6` | Three of a workload's five notaries were among them, in a cluster of one rack |
 | A wait of 10.6 s, and a needless failover | Once, in `bench/rack --guests 20 --burst --in-bursts --fault kill`, with 11% of the CPU stolen | Overload: its bursts with no death had a p99 of 1.6 s. No logs were kept |
 | With 1% loss, a client that sends 100 kB messages waits up to 2.5 s when a primary's whole machine dies | [Recall](recall.md) | Its own TCP's timers |
-| A recovery that takes stopgap logs for over 30 s is joined by the unaided one, and either may fail with "does not fit the copy's log" | `recover --force`, 120 MiB of log, 18 MiB free | Nothing is lost. Let one extension of a witness run at a time |
-| A backup that is cut off for room says only "the peer closed the connection" | Heavy writes, a disk of twice the image | The host's log has the cause. Send it to the command, and likewise for `create --from` |
+| Workloads were `holding` in a rack's minute with a p99 of 1,851 ms | Once. [A slow disk](the-bad-minute.md) explains the p99, but leaves them `protected` | The disk or the cores stopped outright |
+| A matcher's image grows by a third in an hour, ever more slowly | [The soak](soak.md) | Its history or its book, under the load's mix |
+| A `create --from` that its host refuses midway says only that the link was reset | Heavy writes, a disk of twice the image | The host's log has the cause |
 | Stretches of replies at 120 to 200 ms | ccr-kv with an address, 60 kB values, a disk of 230 MB, a crowded machine | Not traced; probably merges that slow the guest |
 | In `neighbours` the matchers' p99 rises from 0.8 to 6.5 ms | One run at a fifth of the scale, on twelve cores | |
 | 6% of a server's datagrams never arrive | Half an hour of `tests/ops/desk-day`, on two crowded cores | The receiver. Two runs of a minute lost under 0.05%, in failovers. It now prints the receiver's overflows |
@@ -42,6 +43,7 @@ None of these has been shown to lose a reply or to give a wrong one. Each goes o
 - In a large fleet, a host that started under 46 s ago does not see a spare standby host beyond the next two racks, while those have room.
 - Many `set --survive rack` at once choose from the same stale loads, and so herd witnesses.
 - For a second after any late echo, a silent standby does not step aside, so its death can cost 500 ms.
+- A stopgap file whose first batch was torn is reported as damaged until it is removed.
 - A far witness that stays slow, but answers, is waited for, though the standby's disk could stand in.
 - A host that `recover --hosts --force` left out no longer exposes a rollback when it returns.
 - `recover --hosts` asks for a whole `--memory` of disk, and with `--all` counts the same room for every workload.

@@ -89,7 +89,7 @@ Half of a typical reply's time is outside the primary's stages, mostly in its so
 
 [fewer-packets.md](fewer-packets.md) has a later profile, with the cores by role and the roofline.
 
-The bad run is not traced. The stages are medians over the run's samples, so they hide a stall of a few seconds. Workloads were `holding` for part of it, and 59e814cd also had one bad minute of two, so I suspect the one disk.
+The bad run is not traced. The stages are medians over the run's samples, so they hide a stall of a few seconds. Workloads were `holding` for part of it, and 59e814cd also had one bad minute of two, so I suspected the one disk. [It was](the-bad-minute.md), though that does not explain the `holding`.
 
 ### On separate machines
 
@@ -103,7 +103,9 @@ The bad run is not traced. The stages are medians over the run's samples, so the
 | Entry to release | 5.1 / 11 / 12 | 21 / 53 / 82 |
 | Longest wait in a typical burst | | 64 / 108 / 153 |
 
-- **One burst of twelve made the p99.** In it all twenty servers waited 0.93 s or more, while no bare round trip took over 250 ms. The workload that I looked at sent the standby under 3 MB/s meanwhile, a fifth of what it can. Its guest was held back, and its input waited for that. I suspect that the shares of the link fell too far after a short stall.
+- **One burst of twelve made the p99.** In it all twenty servers waited 0.93 s or more, while no bare round trip took over 250 ms. The workload that I looked at sent the standby under 3 MB/s meanwhile, a fifth of what it can. Its guest was held back, and its input waited for that. I suspect that the shares of the link fell too far after a short stall. [They had](stalls-and-shares.md).
 - **The run fails its check of `protected`:** the median workload was so for 96% of it, mostly for a link that "is full, or that host stalls". Two primaries changed hosts; the one whose log I read was a switchover.
 - **At 120,000 requests a second** the median workload answered 91,000, and the standby's machine took in 2.1 Gbit/s. The first set gave out there too, so my flag may have been at the tunnels' own limit.
 - A primary's host that was killed in a burst cost its clients 359 ms. The standby's cost a median of 193 and at worst 979, against a target of 100.
+
+[Fewer packets](fewer-packets.md) has a later burst on one machine, and [twenty racks](twenty-racks.md) the same table for 400 servers.
