@@ -38,7 +38,6 @@ None of these has been shown to lose a reply or to give a wrong one. Each goes o
 - A restored primary keeps up to 8 MiB of log until its first release, which is not booked against `--memory`.
 - A workload that was created beside 0.5.0 never gets [split lines](split-lines.md), short of a backup and `create --from`.
 - A request that exactly fills its ration's window can still cost a server with a `main` one hold of 250 ms (bug 6401).
-- A crash behind a spinning queue still halts the workload if over 15 ms of work comes before it in one batch, or if the spinner is a bare load that counts (bug 6301).
 - `ccr cp /proc/version NAME:X` writes an empty file, and `apply` calls a changed `env` a difference "in: file".
 - In a large fleet, a host that started under 46 s ago does not see a spare standby host beyond the next two racks, while those have room.
 - Many `set --survive rack` at once choose from the same stale loads, and so herd witnesses.

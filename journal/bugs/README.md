@@ -589,4 +589,6 @@ Each of these has a page, which says how far it is fixed:
 - [6303](bug-6303-datagrams-after-the-lease.md): datagrams could leave after the lease
 - [6304](bug-6304-cp-overwrote-a-followed-journal.md): `ccr cp` overwrote a journal that was being followed
 - [6305](bug-6305-a-spinner-for-each-client.md): each new spinning thread stopped all clients for a second
+- [6306](bug-6306-protected-without-room-for-a-witness.md): `protected` stands though no host has room for a new witness (open)
+- [6307](bug-6307-crash-behind-a-busy-spinner.md): a crash behind a busy spinner halts the workload (open)
 - [6401](bug-6401-long-requests-waited-for-seconds.md): a long request to a server with a `main` waited for seconds
