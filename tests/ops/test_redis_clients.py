@@ -33,6 +33,6 @@ def test_the_comparison_runs(binaries):
     options = ["--bin", binaries, "--peer", "redis", "--rounds", 20, "--repeats", 1]
     table = run([sys.executable, ROOT / "bench/kv", *options], 120)
     rows = [line.split() for line in table.splitlines()[1:]]
-    assert [row[3] for row in rows] == ["redis", "ccr", "unreplicated"] * 6
+    assert [row[3] for row in rows] == ["durable-redis", "kv", "unreplicated"] * 6
     peer, own, ratio = float(rows[3][4]), float(rows[4][4]), float(rows[4][7].removesuffix("x"))
     assert (own - 0.5) / (peer + 0.5) - 0.005 <= ratio <= (own + 0.5) / (peer - 0.5) + 0.005  # by rounding
