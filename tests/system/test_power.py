@@ -58,6 +58,18 @@ def test_the_witness_goes_first(trial, finish, standby_takes_over):
     wait_for_folders(cluster, 4)
 
 
+def cuts_a_restore_short(cluster):
+    def count(pattern):
+        return len(re.findall(pattern, logs(cluster)))
+
+    begins, ends = f"matcher: restoring from witness {PRIMARY}", "matcher: became primary.*restored from"
+    begun, ended = count(begins), count(ends)
+    cluster.repair()
+    wait_for("a restore", lambda: count(begins) > begun, interval=0.001)
+    cluster.cut_power(*cluster.hosts)
+    return count(ends) == ended
+
+
 def test_power_fails_again_during_the_restore_from_the_home_witness(trial, finish):
     cluster = trial.cluster
     cluster.cut_power(WITNESS)
@@ -67,10 +79,8 @@ def test_power_fails_again_during_the_restore_from_the_home_witness(trial, finis
         cluster.network.limit(host, 1e6)
     beside_it = cluster.network.nodes[PRIMARY]
     beside_it.run("tc qdisc replace dev lo root tbf rate 1000000bps burst 128kb latency 100ms")
-    cluster.repair()
-    wait_for("a restore", lambda: f"matcher: restoring from witness {PRIMARY}" in logs(cluster))
-    cluster.cut_power(*cluster.hosts)
-    assert not re.search("matcher: became primary.*restored from witness", logs(cluster))
+    # This restore crosses no link, and may take only 25 ms. A cut that comes too late is one fault more.
+    assert any(cuts_a_restore_short(cluster) for _ in range(5))
     beside_it.run("tc qdisc delete dev lo root")
     for host in cluster.hosts:
         cluster.network.unlimit(host)
