@@ -452,3 +452,17 @@ Requests a second by `bench/kv --rounds 400`, as medians of three alternating ru
 | SET, 50 clients | 16,474 | 44,543 | 2.70 | Missed: 3 |
 | GET, 1 client | 26,667 | 2,326 | 0.09 | |
 | GET, 50 clients | 65,789 | 48,662 | 0.74 | |
+
+## The rack on 400d2d96
+
+Each version had its own `bench/rack` and load client, and seeds 91 to 93. The GB are of the whole command, with its set-up and `verify`.
+
+| `bench/rack --guests 20` with | 0.5.0, through gateways | By address | Through gateways | No replication | Target by address, as a share of 0.5.0 |
+|---|---|---|---|---|---|
+| **`--burst`, for 60 s with 1 GiB** | 199, 500 | **1,851†, 139** | | | 0.25 |
+| Its GB written to disk | 34, 32 | 21, 21 | | | 0.6 |
+| `--burst` | 135, 121, 131 | 211, 154, 152 | 124, 137, 137 | 53 | 0.5 |
+| Steady | 23, 28, 23 | 35, 20, 23 | 24, 22, 23 | 2.6 | 0.4 |
+| Its typical reply | 11, 14, 12 | 11, 9.0, 9.2 | 11, 12, 12 | 0.5 | |
+
+† It failed its check: one workload was `protected` for only 95% of the run.

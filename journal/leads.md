@@ -20,7 +20,9 @@ None of these has been shown to lose a reply or to give a wrong one. Each goes o
 | Six silent deaths at once, and no takeover in 60 s while they stayed down | Once, in `bench/rack --burst --in-bursts --fault silent:6` | Three of a workload's five notaries were among them, in a cluster of one rack |
 | A wait of 10.6 s, and a needless failover | Once, in `bench/rack --guests 20 --burst --in-bursts --fault kill`, with 11% of the CPU stolen | Overload: its bursts with no death had a p99 of 1.6 s. No logs were kept |
 | With 1% loss, a client that sends 100 kB messages waits up to 2.5 s when a primary's whole machine dies | [Recall](recall.md) | Its own TCP's timers |
-| Workloads were `holding` in a rack's minute with a p99 of 1,851 ms | Once. [A slow disk](the-bad-minute.md) explains the p99, but leaves them `protected` | The disk or the cores stopped outright |
+| Workloads are `holding` for 0.1 to 0.2% of a rack's minute by address, which fails its check | Two runs of three, with a p99 of 868 and 1,343 ms, and an earlier one with 1,851. [A slow disk](the-bad-minute.md) alone leaves them `protected` | The disk or the cores stopped outright |
+| Through gateways, a steady rack's typical reply takes 15 ms, where 9b280383's took 11 to 12 | [Performance](../docs/performance.md) | Split lines, the ration or the links' shares |
+| One guest's p99 by address is twice 0.5.0's through gateways | [Performance](../docs/performance.md) | |
 | A matcher's image grows by a third in an hour, ever more slowly | [The soak](soak.md) | Its history or its book, under the load's mix |
 | A `create --from` that its host refuses midway says only that the link was reset | Heavy writes, a disk of twice the image | The host's log has the cause |
 | Stretches of replies at 120 to 200 ms | ccr-kv with an address, 60 kB values, a disk of 230 MB, a crowded machine | Not traced; probably merges that slow the guest |
