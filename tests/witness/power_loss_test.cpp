@@ -46,6 +46,8 @@ class PowerLoss : public StoreTest {
       for (const Crash& crash : crashes) CCR_TRY(restart(driver, crash, false));
       CCR_TRY(restart(
           driver, crashes[crashes.size() - 1 - random() % std::max<size_t>(crashes.size() / 4, 1)], true));
+      // No record names such a copy, so no primary would go on with it, as the driver does, by other entries.
+      if (!driver.log_reaches_the_fills_end()) break;
     }
     return {};
   }
