@@ -71,7 +71,6 @@ None of these has been shown to lose a reply or to give a wrong one. Each goes o
 
 ## Thinly tested
 
-- A witness's first fill can leave a manifest whose blocks are ahead of its durable log. If it were then given other entries at those indexes, it would restore wrong pages, and the store would not notice. Only the rule that a recruit is recorded once it has acknowledged the fill's end prevents that. The power-loss test did it by chance, in about one run of fifteen, and now ends that life. `Store::open` could refuse such a copy.
 - `ccr-sim` does not model a standby's catch of packets (T8). No test repeats the overload of bug 731.
 - What depends on a fleet of over 50, such as turns after a start and rarer polls, has only `bench/many-hosts`.
 - The simulator has its own copy of a gateway's objection, so only the black box runs the real fix of [bug 382](bugs/bug-382-lost-forced-record.md).

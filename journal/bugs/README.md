@@ -592,3 +592,4 @@ Each of these has a page, which says how far it is fixed:
 - [6306](bug-6306-protected-without-room-for-a-witness.md): `protected` stands though no host has room for a new witness (open)
 - [6307](bug-6307-crash-behind-a-busy-spinner.md): a crash behind a busy spinner halts the workload (open)
 - [6401](bug-6401-long-requests-waited-for-seconds.md): a long request to a server with a `main` waited for seconds
+- [6601](bug-6601-a-fill-ahead-of-its-log.md): a fill that is ahead of its log can take another history (open)

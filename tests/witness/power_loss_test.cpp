@@ -1,6 +1,7 @@
 // Cuts the power before each kind of change to the disk, and opens what is left.
 #include <thread>
 
+#include "tests/sim/open_bug.h"
 #include "tests/witness/driver.h"
 #include "tests/witness/simulated_disk.h"
 #include "witness/manifest.h"
@@ -46,7 +47,7 @@ class PowerLoss : public StoreTest {
       for (const Crash& crash : crashes) CCR_TRY(restart(driver, crash, false));
       CCR_TRY(restart(
           driver, crashes[crashes.size() - 1 - random() % std::max<size_t>(crashes.size() / 4, 1)], true));
-      // No record names such a copy, so no primary would go on with it, as the driver does, by other entries.
+      // The driver would go on with other entries, which is bug 6601, below.
       if (!driver.log_reaches_the_fills_end()) break;
     }
     return {};
@@ -190,6 +191,22 @@ TEST_P(PowerLossOfKind, LosesNothingOnADiskThatIsAlsoFullSlowAndFailing) {
 
 INSTANTIATE_TEST_SUITE_P(Guests, PowerLossOfKind,
                          testing::Values(History::Kind::kMixed, History::Kind::kDense));
+
+TEST_F(PowerLoss, OpenBug6601AFillAheadOfItsLogTakesAnotherHistory) {
+  History history(1);
+  store_ = Store::create(directory_, test_member(), test_spec(), options_).value();
+  ASSERT_OK(store_->seed(history.at(History::kFirst).checkpoint()));
+  history.extend(1, true, 20);
+  for (BlockNumber block = 0; block < History::kBlocks; ++block)
+    ASSERT_OK(store_->put(history.block(block, history.last())));
+  ASSERT_OK(store_->finish());
+
+  history.truncate(History::kFirst);
+  store_->accept_term(2);
+  const bool is_taken = wait_for(*store_, store_->append(history.extend(2, true, 20))).has_value();
+  sim::expect_broken(!is_taken || check_snapshot(*store_, history, history.last()).has_value(),
+                     "a witness never joins two histories");
+}
 
 class SkippedSync : public PowerLoss, public testing::WithParamInterface<const char*> {};
 
