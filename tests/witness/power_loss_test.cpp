@@ -184,6 +184,7 @@ TEST_P(PowerLossOfKind, LosesNothingOnADiskThatIsAlsoFullSlowAndFailing) {
   const std::set<std::string> wanted{"log", "image", "manifest", "copy"};
   for (uint64_t seed = 1; seed <= 2 || (seed < 30 && !std::ranges::includes(failed, wanted)); ++seed) {
     SCOPED_TRACE(seed);
+    SimulatedDisk::most_free_bytes = kGiB;  // the faults begin after the fill, whatever the last seed left
     ASSERT_OK(run(seed, 4, [](const Operation&) { return false; }));
   }
   EXPECT_THAT(failed, testing::IsSupersetOf(wanted));
