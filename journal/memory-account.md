@@ -31,3 +31,8 @@ Placement sends from memory, so a primary whose disk has stalled can still place
 | **The same, but one that finds too little waits, until no other has begun or ended for 3 s** | Chosen. 586 MiB, in one run. A stalled restore delays the next by 3 s |
 
 That is still more than the 320 MiB which that host had free. Each new primary keeps up to 8 MiB of its log, and the witnesses' reading for other hosts is not booked.
+
+## Overcommitting
+
+By default a copy reserves its guest's whole `--memory`, so a host that has taken it can hold it however it grows. With `--overcommit` only resident pages count.
+That lets one machine play a rack of 16 GiB regions, and so `ccr up` and the benchmarks use it. It stays off, since a host then passes for having room with one free byte, and may have none when a failover needs it (bugs 6106 and 6107).

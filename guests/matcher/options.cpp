@@ -40,6 +40,9 @@ Options parse_options(int argc, char** argv) {
           ->transform(size)
           ->check(CLI::Range(History::kMinBytes, kMaxBytes));
   app.add_option("--seed", options.seed, "Seeds the prefill (default 1)");
+  // `declared` saves a tenth of the raw delta, but no CPU and hardly any bytes on the link. It is off since
+  // real servers have plain stores. Turn it on to measure the compiler's pass
+  // (journal/instrumented-stores.md).
   app.add_option("--stores", stores, "Write state with plain stores (default) or with ccr_store")
       ->check(CLI::IsMember({"declared", "plain"}));
   // Both are off unless a venue asks (journal/matcher.md). The first admits engines on a daily schedule, and
@@ -62,6 +65,8 @@ Options parse_options(int argc, char** argv) {
   // rest overnight, so turn it on where the venue's terms say so (journal/matcher-door.md).
   app.add_flag("--cancel-on-disconnect", options.cancel_on_disconnect,
                "Cancel a session's orders when its connection ends");
+  // It gives market data by UDP. It is off since each trade then costs its host a send, so turn it on only if
+  // somebody listens (journal/publishing.md).
   app.add_flag("--publish-trades", publishes_trades, "Send each trade to the workload's --publish");
   try {
     app.parse(argc, argv);

@@ -100,12 +100,18 @@ class HostCommand : public DaemonCommand {
         ->type_name("DEVICE");
     add_size(*app, "--memory", options_.memory_bytes, "For all its primaries and standbys (all it may use)");
     add_size(*app, "--disk", options_.disk_bytes, "For all its witnesses (the file system's)");
+    // It fits more guests on a host, if they use little of their --memory. It is off since a copy may then
+    // find no room as it grows. Turn it on for trials, or for guests whose use is known
+    // (journal/memory-account.md).
     app->add_flag("--overcommit", options_.overcommit, "Count what copies use, not what they could");
     add_parsed(*app, "--uplink", "RATE", "The link that checkpoints to its standbys share",
                [this](const std::string& text) { return set_uplink(text); });
     add_size(*app, "--log-limit", options_.log_limit_bytes,
              "A witness merges its log at this size (1GiB, or thrice its image)");
     add_address(*app, "--metrics", options_.metrics, "Serve Prometheus metrics and a health check");
+    // It spares a workload the switchover after a failover, and the time without a standby that follows. It
+    // is off since promoted guests would crowd the standby host. Turn it on if an operator is to choose that
+    // moment, by `ccr rebalance` (journal/scale.md).
     app->add_flag("--no-move-back", stay_, "Leave a workload here after it has failed over");
     app->add_flag("--take-over", options_.take_over,
                   "Take the images of the running host of this name, which then exits");
@@ -163,6 +169,9 @@ class GatewayCommand : public DaemonCommand {
         ->type_name("RACK,...")
         ->delimiter(',')
         ->allow_extra_args(false);
+    // With it, a gateway refuses a history that force has replaced even after a power cut. It is off only for
+    // want of a folder, which the packaged unit gives. Give one wherever the gateway has a disk
+    // (journal/reading-the-core.md).
     add_path(*app, "--data", options_.data, "DIR", "Where it remembers forced recoveries across a restart")
         ->envname("STATE_DIRECTORY");
     app->add_option("--proxy-from", proxies_, "Load balancers, which name each client in a PROXY header")

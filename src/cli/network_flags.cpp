@@ -59,6 +59,9 @@ void declare_port_flag(CLI::App& app, protocol::Spec& spec) {
       app, "--port", "P[:INNER]",
       "Where clients reach it, at its address or on every gateway, and the program's own port; repeatable",
       std::bind_front(add_port, std::ref(spec))));
+  // With an address, clients outlive any machine, and need no gateway. It is off since it takes a free
+  // address, a shared Ethernet segment and privileged hosts. Turn it on wherever the network allows
+  // (journal/address.md).
   add_parsed(app, "--address", "IP/BITS", "Its primary serves clients there, in place of gateways",
              [&spec](const std::string& text) {
                return protocol::tcp::Subnet::parse(text).map(

@@ -6,7 +6,7 @@
 
 namespace ccr::matcher {
 
-// Set by --publish-trades. It is off since each trade then costs its host a send; journal/publishing.md.
+// Set by --publish-trades.
 inline bool publishes_trades = false;
 
 void publish_trade(Symbol symbol, Quantity quantity, Price price);
