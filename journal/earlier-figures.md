@@ -466,3 +466,21 @@ Each version had its own `bench/rack` and load client, and seeds 91 to 93. The G
 | Its typical reply | 11, 14, 12 | 11, 9.0, 9.2 | 11, 12, 12 | 0.5 | |
 
 † It failed its check: one workload was `protected` for only 95% of the run.
+
+## What a fault cost on 0.5.0, beside 0.4.0
+
+The column "Now" is 0.5.0.
+
+The longest wait of any client, in ms, from `bench/faults --seconds 2`. The versions ran in turn three times, each on 8 quiet AMD EPYC cores over loopback. [Separate machines](../docs/fleet.md) take longer.
+
+| Fault | 0.4.0 | Now |
+|---|---|---|
+| The primary's host is killed | 67 | 15 to 21 |
+| It freezes, or stalls for 1 s | 214 to 225 | 123 to 133 |
+| The standby's host is killed | 54 to 83 | 22 to 25 |
+| It freezes, is cut off, or stalls for 1 s | 505 to 512 | 15 to 21 |
+| The far witness's host is killed, or restarts | 13 to 32 | 13 to 16 |
+| It freezes, or stalls for 1 s | 505 to 515 | 16 to 22 |
+| Either replica's host stalls for 200 ms | 201 to 202 | 16 to 25 |
+| A witness's disk stalls for 200 ms | 258 to 299 | 22 to 39 |
+| etcd's leader, or another gateway, freezes | 2 to 10 | 4 to 8 |

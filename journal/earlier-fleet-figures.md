@@ -401,3 +401,12 @@ Unless a row says otherwise, 200 workloads, twelve hosts, two gateways and etcd 
 | `ccr status` | `report --workloads 400` | 0.52 s | 1 s |
 | All hosts are killed and started | `restart --workloads 120 --etcd-cores 4` | All were served 7.8 s after the last start. etcd took 36 core-seconds, and had no election | 15 s; under two cores: **missed** |
 | A standby host is killed | `kill-standby --workloads 120 --etcd-cores 4` | Longest wait 24 ms | 100 ms |
+
+## Many small workloads before 0.6.0
+
+`bench/many-hosts --like-a-fleet` runs hosts as processes. The guests are `ccr-kv` with 16 MiB, and each client checks every answer. Each row is one run, and etcd's cores are the sum of three members.
+
+| Arguments | Cores | Result |
+|---|--:|---|
+| `report --hosts 110 --racks 10 --workloads 2000` | 12 | All were created in 86 s. `ccr status --json` took 0.82 s as the median of five, and 1.04 at most |
+| `idle kill-in-each-rack restart kill-standby --hosts 440 --racks 20 --workloads 400` | 32, all busy in the power cut | At rest the hosts took 7.4 cores and etcd 0.56. The longest wait was 0.08 s for a death in each rack, and 0.06 s for a standby host's. All served 19 s after a power cut, for which etcd took 5.2 cores |

@@ -70,3 +70,13 @@ still refuses. It could read etcd for the gateway, but that needs a thread for e
 | The machine's congestion control | With BBR, 3 of 26 runs with a 20 ms queue stayed at 35 kB/s for 3 s after the link was whole. With Reno none of 12 did. |
 
 I expected BBR to explain the latency tail too, and it did not. On separate machines Reno and BBR gave the same latency. The p99 of all requests in three pairs of runs was 5.8, 6.5 and 6.9 ms against 6.0, 6.5 and 7.2.
+
+## The settings of 0.6.0
+
+Once an answer is 8 ms overdue, the primary keeps only 8 KiB in flight, and sends [pulses](../docs/formats/protocol.md#pulses) by UDP, which the replica echoes.
+A pulse ends the primary's silence, but renews no lease and releases nothing. Both ends time it by the kernel's stamp, so a stalled host does not pass for a queue.
+
+| A path is | When | Until |
+|---|---|---|
+| **Strained** | A pulse or its echo is later than the lease. So is a path that has stopped, once heartbeats begin to reach either host that late, for any workload. Each end tells the other. | 2 s after the last, and the next answer. A single jam of under 250 ms is over once 256 KiB has crossed without delay. |
+| **Slow** | It holds the guest back at under 4 MB/s, whether that is the whole link or the guest's share. Behind a queue of about 40 ms, no rate is enough. | It has made the time up, or the guest has not waited for 1.6 s |

@@ -88,3 +88,7 @@ And where etcd shares three crowded cores with 105 hosts, it keeps electing, and
 
 Chores now run on the thread of the beats. A host with a resting workload went from 147 wake-ups a second to 131, and from 1.11% of a core to 0.91%, in one run each. The hope was 0.3%.
 The rest is the notaries' beats, with about 40, and the steps that chores hand to other threads, with 30.
+
+## The settings of 0.6.0
+
+Each process keeps the lists of hosts that it has read, and asks etcd only for what has changed. Over N = 50, a host reads its own rack and the next two or so, and the whole fleet only as a last resort. For a while after its start, 46 s at N = 820, it makes do with any room in those racks. A gateway with `--rack` reads only its racks' records.

@@ -48,3 +48,7 @@ From `bench/full-size --size 1434MiB --rate 5000`, with the whole cluster on fou
 | A switchover | 0.30 |
 | A switchover, where `--standby` names a third host | 2.6 to 2.7 |
 | `ccr host --take-over` of the standby's host | 0.61 |
+
+## The settings of 0.6.0
+
+If a deposed primary's host is back within 1.1 s, it takes the new standby, and is sent only the pages that differ. For an image under 110 MB ccr waits less: 10 ms for each MB.

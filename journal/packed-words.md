@@ -73,3 +73,28 @@ That last figure is a loss, in all five bursts. It was not explained, and the st
 - [One disk](merge-cost.md#why-a-rack-on-one-disk-collapsed) slowed to 400 MB/s after 13 GB. The one here took 21 GB of fresh writes, nearly all at 1,400 to 1,900 MB/s. So the long run's result depends on the machine.
 - By arithmetic, merges and renewals add nothing to a run of 60 s now: a log reaches about 480 MB, and the first is due from 512 MiB. Before, it reached 800 MB.
 - The guest still takes 4.9 µs of a burst's 21, and the client and the gateway 10.5. Those three nearly fill the 16 that [the cores have](corked-epochs.md#the-roofline).
+
+## The settings of 0.6.0
+
+| Effort | When | Does |
+|---|---|---|
+| None | The link has room | Logs lines, codes each reply against the one before, packs the words of both, and uses no zstd. A page in which over 768 bytes changed is dense, and goes whole |
+| Light | Otherwise, as in a primary's first second | Compresses patches and replies, and dense pages if a chunk has at most four |
+| Thorough | Entries wait for the link, or lately did | Compresses everything but noise, and tries two ways for whole pages |
+
+The link has room while the guest uses under an eighth of its share, and the replicas keep up and can answer within about 2 ms.
+On a machine whose cores are over 65% busy, the answers may be slower. A guest that makes over 6 MB/s may then use its whole share, as long as no entry waits.
+
+Behind a round trip of 0.5 ms or more, the effort is always at least light. The guest still logs lines there, until the link is short.
+
+After a shortage, compression stays on for a second. That doubles, up to a minute, whenever the shortage returns within 10 s.
+If the witnesses stay 15 ms behind the standby for a second, the effort is at least light for the next minute. That spares guests that make over 30 MB/s.
+
+A guest tracks pages even while the link has room:
+
+- for the stores so far, when one takes a page fault;
+- for the rest of an epoch that sweeps through a page, or writes over 8,000 lines;
+- during `ccr verify`, with fixed epochs, or with an image of 256 GiB or more;
+- if it was linked with ccr 0.4.0 or earlier.
+
+While over half of its cores are busy, a standby applies entries in batches. It starts one when the entries that wait would take a millisecond, or the first is 40 ms old, or it takes over.

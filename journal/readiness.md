@@ -31,3 +31,20 @@ To go by the wire rate would be exact, but `protected` would then come and go wi
 | The standby gives way for as long as it is unfit, as a witness on a full disk does | Where no host is better, its primary lists the hosts three times a second for ever |
 | **One round of placement, and then intervals that double** | Chosen. The old copy serves until the new one joins |
 | Move a standby that cannot use etcd, or reach the notaries | Not built. Its primary cannot tell that from slow writes in etcd itself, when a whole fleet would refill its standbys |
+
+## The settings of 0.6.0
+
+A fault on a path that only a failover would use shows within:
+
+- 1 s if any of those links is cut, or etcd stops answering or keeps taking over 250 ms for reads;
+- about 3 s if etcd refuses writes or takes over 650 ms for them;
+- about 3 s if its disk fails or is slow;
+- about 4 s if such a link loses large packets or carries under about 5 Mbit/s, plus 125 ms for each tested path over 20, and within 1 s if it is so from the start. A shaper that passes bursts of 100 KB hides this. Up to about 10 Mbit/s, `protected` may come and go.
+
+A standby that is not ready moves: at once from a witness's disk, after 5 s if it cannot log or serve the address, and after 20 s if it cannot reach the witness. Every other try moves the witness, where that may help. Tries then come at intervals that double up to 5 minutes.
+
+A queue shows once it has delayed an answer. Each report waits up to 0.5 s for the standby's test of etcd. If that fails or is slow, a switchover is refused too.
+
+An epoch is long once the guest has worked on it for 400 ms. It ends `protected` until it is released, and 600 ms longer if it changed over 128 MiB.
+
+A notary does not count once three syncs in a row have each taken over 250 ms. An idle one notices a slow or dead device only at its next write.

@@ -117,3 +117,17 @@ Taking turns is two lines, and ships. The wait is shorter, not gone: a copy's th
 1. One link between two hosts for all their workloads, so that one wake-up serves many. It helps the standby and the gateways, which are shared.
 2. Submitting the witness's write from the event loop without blocking, through io_uring. [That is now done](witness-submission.md).
 3. A cheaper path to clients than a TCP send and receive for each request.
+
+## The settings of 0.6.0
+
+A guest with a backlog hands its epochs to the host up to eight at a time. A witness's own loop writes while a sync takes under 75 µs, and otherwise io_uring or a thread does.
+
+Busy hosts, gateways and guests **poll** in place of sleeping, until about four fifths of the cores are busy, the tick would pass 0.6 ms, or a CPU quota stalls them.
+A primary reads its address again as soon as all that it has read is released. Until then it waits for a tick, or for as long as epochs have lately queued, up to 25 ms.
+Unless the primary polls and its replicas are near, gateways read heavy traffic together on a **tick**, so that it makes one epoch.
+The primary sets the tick between 0.25 and 16 ms, by how long it waits for a core. Far replicas raise that floor to a third of their answer's time, up to 1 ms.
+While the tick is 2 ms or more and input has waited 20 ms, a gateway skips ticks, and reads just after it writes replies.
+
+In a surge, a tick of 2 ms or more doubles at each sample. A guest and its primary's thread then gain a step of priority for each 4 ms that its oldest input has waited, up to ten. With an address they gain all ten at once, and so do its replicas.
+A thread that waits for its core for over 40% of 8 ms moves to another, among those that it is allowed.
+In a process with ten loops or more, those with thin traffic stay put, and space their timers while those fire late.

@@ -62,3 +62,15 @@ The clients' backlog was worked off within 90 s by all but three servers.
 **etcd** took 2 to 4.4 cores a member for the 6 s after the power's return, and 2 to 3.5 for some seconds of the first start and the creates. Its slowest calls were ranges of a rack's hosts. Its machines had 8 cores, so I do not know how much later the fleet would be back with two.
 
 **Do racks disturb each other?** The same forty servers had a median p99 of 128 ms alone, 256 among all, and 156 alone again. The CPU stolen from their median primary went 0.30, 0.50 and 0.30 cores, so the machines shared hypervisors. etcd had no part in a reply, and notaries none while both witnesses worked. That points away from ccr, but does not clear it.
+
+## Stolen CPU, and three racks
+
+A server's p99 follows the CPU that was stolen from the worst of its four machines:
+
+| Stolen | Under 10% | To 20% | To 40% | Over 40% |
+|---|--:|--:|--:|--:|
+| Servers | 5 | 66 | 253 | 76 |
+| Their median p99, ms | 63 | 121 | 220 | 390 to 520 |
+
+Three racks of five matchers, on like machines, showed [`--survive rack`](../docs/deployment.md#surviving-a-rack). The median server's p99 was 57 ms with it, against 42 without, in one run each.
+When all of one rack's hosts were destroyed, its workloads answered again after 6 to 22 s, against a target of 30, with nothing lost.

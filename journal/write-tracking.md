@@ -117,3 +117,9 @@ We did not want to depend on the layout of glibc's thread block. The linker wrap
 builds its thread block, its arguments and its first allocations inside the image, and nothing has to be moved. The image is mapped over the
 globals with the heap right behind them, so an address becomes a page number by one subtraction. The kernel would still write into the thread block, for
 restartable sequences, the robust list and the thread id at exit; all three are turned off or pointed elsewhere.
+
+## A large epoch in 0.6.0
+
+A guest has room for the old contents of 36 MiB of pages. Past that it hands its changes to the host in mid-callback, and the epoch can no longer be undone.
+Replicas get 32 MiB of them at once. The rest wait in the host's spare memory until the callback returns, or are dropped, and their pages then go whole from the image.
+Output always waits for its epoch's end. Once a callback has handed over its pages twice on average, as a rehash does, the runtime leaves them open and sends them whole at the close.
