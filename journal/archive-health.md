@@ -41,3 +41,8 @@ The new site likewise cannot tell an old site that is cut off from one that is d
 
 A lease in the store would end that, at the price that each outage of the store or of the archivers stops every workload. That turns one ordinary fault into an outage, to guard against an operator who forces a take-over without having stopped the old site.
 So the fence stays with the operator, who controls where clients go, and `--force` says so.
+
+## The checks in 0.6.0
+
+The archiver checks that in the store. Every 4 s, or up to a minute for a long log, it lists all that a restore of the last moment needs. It reads each such object once, again if the listing shows a change, and once a day.
+If one is lost or damaged, or the workload's copies were found to differ, the lag is `unknown` until a new base is stored. Neither `--keep` nor a hand-over relies on an object that it has not read.

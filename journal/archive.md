@@ -179,3 +179,18 @@ A destroyed site lost its last 0.01 to 0.24 s of replies, and the dense guest's 
 Every trail was what its client had got, every restore had the chain of its moment, and no planned move lost a reply. A damaged object was named, or had not been needed.
 
 What was wrong was found by reading: [a successor's gap that passed for whole](bugs/bug-410-successors-silent-gap.md), and an archive whose lag was no longer shown once a forced recovery had gone back to a record from before it.
+
+## What it cost on 0.5.0
+
+By `bench/archive`, on one virtual machine of 32 cores, of which the archiver and MinIO had four:
+
+| Twenty matchers at 25,000 requests a second, with S3 40 ms away | Three runs of 8 s |
+|---|---|
+| The worst lag | 0.41 s |
+| The worst p99, with the archive and without | 20 ms, and 15 to 21 |
+| The archiver | 1.8 cores and 310 MiB |
+| An hour of each matcher's log | 18.7 GB in 14,800 uploads |
+
+Bases add up to a quarter to those bytes, and the checks download each byte once. Each workload also takes about 7,200 listings an hour. The table was measured without the checks, and the lag now shows about 0.2 s more. The archiver's memory is bounded: it took 89 MiB for one guest of 14 GiB, and 312 while 16 s behind.
+From a local disk, that guest's base and the log of 4.6 million requests served again after 13 s, and were protected after 15.5.
+A guest that writes 150 MB/s of noise lagged by 0.8 s. One that writes 300 outran its archive, which took 255 there, and so would get gaps.

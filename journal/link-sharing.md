@@ -178,3 +178,17 @@ Six guests share one in `short-shared-2mbit-5ms`. Their replies had all but stop
 - A waiting gateway greeted three replicas ten times a second, and dialled them anew after each reply. After a second it now greets them three times a second, and it keeps the links for 2 s.
 
 Two more changes came after that count. A copy whose reads of etcd are slow read again without a pause, which took up to 60 kB/s of the way in. And heartbeats go a third as often while the lease has lapsed behind a queue.
+
+## The settings of 0.6.0
+
+The receiving host grants every primary the same rate, set so that busy guests fill what quiet ones leave. Without `--uplink`, or on a slower link, it finds the real rate itself, assuming one link.
+That takes 40 ms after a sharp drop, and up to 2 s otherwise. A stall lowers the rate only while its queue lasts. Meanwhile a queue of over 55 ms, or 35 ms for an idle guest, shows as `holding`.
+
+A guest that needs more than its rate, or than its witnesses' disks take, goes through these steps:
+
+1. Dense pages are compressed, with up to 0.55 core, or more while entries wait anyway.
+2. Epochs lengthen to 8 ms of its rate, or up to 25 ms if it rewrites the same pages.
+3. It is throttled: no callback starts while over 10 ms of its rate waits to be sent.
+4. The gateways stop reading from its clients.
+
+`ccr status` shows `throttled` once a guest has lost a tenth of its time. A primary sends an entry at least every 150 ms, and below about 10 Mbit/s for each dense guest even those queue. [Slow or dead](../docs/slow-or-dead.md) says what to do.

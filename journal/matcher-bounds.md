@@ -39,3 +39,8 @@ Testers halted the book, or had others' orders refused, in seven ways (bugs 680 
 - **The search of a session's fills** could leave a pointer forward at every 1,024th that it passes. Those stay valid, since fills leave from the front or move to the back. We did not build it: a Logon's doubt walks as far, and a session has no room left for what would spare that.
 
 `bench/conduct` times another symbol's trader through the three worst cases.
+
+## The settings of 0.6.0
+
+A session with over 4,096 live orders must leave room for an eighth as many. One that has opened 4,096 accounts must leave room for an eighth of all accounts. When the heap is full, new orders and replaces that lose their place are rejected. Logons, cancels and resends still work, on a reserve that orders cannot take:
+2 MiB, a 64th of the history, 7 KiB for each session with live orders, and a 16th of the orders' memory up to 64 MiB.

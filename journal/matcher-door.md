@@ -42,3 +42,9 @@ These are from a busy machine, whose noise is larger than any difference in CPU 
 | Dirty pages | 2.91 | 2.91 | 3.03 |
 
 An honest Logon took 18 ms during a flood from one address, and 526 ms during one from many. `bench/logons` repeats that. How long a large session's cancels take was not measured.
+
+## The settings of 0.6.0
+
+A check takes about 3 ms, in which no order is matched, so a hash that would take over 12 ms is refused. Logons take turns by name and address, about 75 a second.
+For a minute or two after a wrong Password, Logons from that address come last, and all of those for the same name share two checks a second. Behind a load balancer, give the gateways [`--proxy-from`](../docs/deployment.md#load-balancers), or all traders have one address.
+Connections that have not logged on hold 5 MiB together, and 16 KiB more for each listed trader. Past that, those of the address that holds most are closed.

@@ -36,3 +36,9 @@ That is still more than the 320 MiB which that host had free. Each new primary k
 
 By default a copy reserves its guest's whole `--memory`, so a host that has taken it can hold it however it grows. With `--overcommit` only resident pages count.
 That lets one machine play a rack of 16 GiB regions, and so `ccr up` and the benchmarks use it. It stays off, since a host then passes for having room with one free byte, and may have none when a failover needs it (bugs 6106 and 6107).
+
+## The figures of 0.6.0
+
+A busy host keeps a quarter of a second's buffers ready for a burst, on top of `--memory`: at most 1/128 of that, and 256 MiB. A gateway keeps up to 256 MiB. Under a cgroup's memory limit, each keeps at most 1/128 of that. Both return it within 20 s of quiet.
+Programs, restores, spilled epochs and a laggard's entries count against `--memory`, beyond their first 128 MiB. A restore takes 26 to 120 MiB, and its witness up to 96, or they wait their turn. The last two get at most half of what is free; without it, the laggard is filled afresh.
+A host's witnesses of dense guests keep up to 64 MiB in all about their logs, also on top of `--memory`. A primary that [may fork](../docs/unchanged-servers.md#fork) counts 1.5 times its `--memory`, unless the host overcommits.

@@ -78,3 +78,25 @@ Nothing was lost, no reply was wrong, and no host crashed. Eight of the runs had
 The matcher's log never grew long enough for a default merge, and images of 32 MiB make fills so short that some faults will have come after them.
 
 Reading found nothing either, in: a hold taken while a merge is planned, pages replaced only by entries that are later cut, a merge that ends before an earlier one's exact index, a restart that forgets what was replaced, and a lane relieved with a block unconfirmed.
+
+## The figures of 0.5.0 at full size
+
+`bench/full-size` gives one matcher 16 GiB, fills 14, and sends it 25,000 requests a second. These are seconds, from one to three runs with the whole cluster on one virtual machine of 32 cores.
+Its disk writes 1.5 to 2.1 GB/s for about 13 GB, and then 0.45. It reads 1.9 to 3.2. The link is loopback, at 6 to 7 GB/s.
+
+| | 14 GiB | 1.4 GiB | 0.4.0, 1.4 GiB |
+|---|---|---|---|
+| Clients' pause: `upgrade` to changed code | 0.08 to 0.18 | 0.05 | 2.9 |
+| The same, to a changed layout | 19.5, of which the guest's own save and load take 17.7 | 2.0 | 2.9 |
+| The same: `resize` | 0.11 to 0.13 | 0.06 | 1.6 |
+| Until `protected`: after the standby's death | 2.3 | 0.54 | 1.2 |
+| After a `switchover` | 0.5 | 0.38 | 1.3 |
+| After `ccr host --take-over`, or 0.4.0's restart | 0.8 to 0.95 | 0.69 | 1.1 |
+| A power cut, from the hosts' start to the first reply | 5.3 to 6.0 | 2.4 | 5.1 |
+| `verify` | 5.7 | 1.2 | 0.47 |
+| `backup` | 10.6 to 12.5 | 2.0 | 7.5 |
+| `create --from` | 10.6, or 18.5 on memory that the hypervisor must find first | 3.3 | 2.3, with one witness |
+
+A power cut, `verify` and `backup` also take longer with a longer log. At 14 GiB the p99 was 1.9 times the usual in `verify`, and 1.7 to 3.3 times in `backup`. They read at low priority, so expect minutes on a busy host. In `create --from`, that of a neighbour on the same disk rose from 1.4 ms to about 5, and at 14 GiB to 40 in the worst seconds. With all files on tmpfs, at 2 GiB, neither `backup` nor `create --from` raised it by more than half.
+
+That machine holds three such guests on one standby. Their p99 in a burst was 8.8 ms. A primary's death paused its clients for 0.05 s, and all were protected after 4.4 s. After the standby's death that took 9.3 s.

@@ -77,3 +77,9 @@ What those changes cost, as the median in ms, old and new in turn on three cores
 | `sched_yield` | 0.87, 1.04, 0.91 | 0.84, 0.78, 0.91 |
 
 A loop that counts pays most, since its samples often miss the `pause`. The one run of 5.47 was not traced. An idle loop on the clock now closes five epochs a second, against two, and keeps its core busy.
+
+## The settings of 0.6.0
+
+**Threads** take turns on one core. `sched_setaffinity` and `mlockall` succeed, and change nothing. A thread that computes is preempted after 8 ms, and then every 0.5 ms or less.
+One that spins on `pause`, a load, a clock or an empty poll gets turns of 15 µs. While all spin, the guest closes no epochs, and naps for up to 0.25 ms at a time unless one spins on the clock.
+A bare load in a loop that also counts passes for work, so it keeps a core busy, and a crash there is not undone.

@@ -49,3 +49,9 @@ That closed another hole: a trader that sent each costly order alone, a millisec
 ## QuickFIX does not hear a Heartbeat beyond a gap
 
 Its `Session::verify` returns at a number that is too high, before it notes the time. Behind the same crowd, QuickFIX with a HeartBtInt of 1 got its Heartbeats, and yet disconnected four times during one resend of 3,000 reports. So each such Heartbeat now takes the resend on by one number, which the milestones find without the search. QuickFIX then stayed.
+
+## The settings of 0.6.0
+
+Whether a session waits depends on its own work alone. At once, it can have about 700 reports resent, or trade with about 2,800 orders, and it gains 250 a millisecond.
+Past that, the rest of a resend, an order that meets over 32 others, and its Logons, Rejects, ResendRequests and SequenceResets are costly. Those take turns with other sessions', which share about 250 a millisecond, and its later requests stand behind them.
+It gets Heartbeats meanwhile, and a Logout if over 4 MiB of its input wait.

@@ -94,3 +94,19 @@ The same author read the layer for calls that pretend, and ran each suspicion on
 `mprotect` of unmapped heap still succeeds, since the layer cannot tell that from `malloc`'s memory.
 
 After those changes, and with the tests that save no longer skipped, Redis's suite passed 1,791 of 1,792 tests during 749 kills, with the same failure as before. Seven short units ended before their first kill.
+
+## Redis's speed on 0.5.0
+
+Thousands of requests a second by `tests/posix/debian/redis-speed --rounds 600`, with everything on one idle 32-vCPU AMD EPYC machine. The guest has Redis's default settings.
+"Durable" is Debian's build with `appendfsync always`, a replica, and `WAIT` after each batch of SETs. Each figure is a median of three alternating runs, and a range covers four such sets.
+
+| Clients × pipeline | Guest | Durable | Ratio | Alone | On tmpfs: guest; durable |
+|---|--:|--:|--:|--:|--:|
+| SET 1 × 1 | 1.3–1.6 | 1.1–1.6 | 0.9–1.3 | 19–29 | 1.5; 5.0 |
+| SET 50 × 1 | 38–45 | 14–20 | **2.2–2.6** | 46–65 | 56; 41 |
+| SET 50 × 16 | 321–373 | 117–160 | **2.3–2.8** | 344–496 | 386; 268 |
+| GET 1 × 1 | 1.3–1.5 | 20–30 | 0.05–0.07 | 25–30 | 4.4; 32 |
+| GET 50 × 1 | 39–45 | 62–70 | 0.6–0.7 | 62–67 | 56; 60 |
+| GET 50 × 16 | 373–407 | 625–686 | 0.6–0.7 | 499–565 | 454; 650 |
+
+A GET waits for a commit too. A `BGSAVE` of two million keys takes 4.1 to 6.0 s, against 2.2 to 3.0 alone. Meanwhile one client's longest wait is 7 to 19 ms, against 13 to 25.
