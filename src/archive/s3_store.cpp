@@ -18,6 +18,9 @@ constexpr int kMostRaces = 4;
 constexpr Duration kRacingTime = 1s;   // some servers make each loser wait for seconds
 constexpr Duration kHeadStart = 30ms;  // for the server to look at the requests' conditions
 
+// A race catches a server only now and then, so no later one may clear it. A process uses one server.
+std::atomic<bool> has_let_two_writers_win = false;
+
 tl::unexpected<Error> stops_short() { return fail("the store's listing stops short"); }
 
 class S3Store final : public ObjectStore {
@@ -26,6 +29,8 @@ class S3Store final : public ObjectStore {
       : client_(std::move(settings), std::move(stop)), prefix_(std::move(prefix)) {}
 
   Result<> create(const std::string& name, ByteView bytes) override {
+    if (has_let_two_writers_win)
+      return fail("its server has ignored If-None-Match on writes that overlap; mend that, and restart this");
     return client_.send({.method = "PUT", .key = prefix_ + name, .body = bytes}).map([](const Bytes&) {});
   }
 
@@ -75,7 +80,9 @@ class S3Store final : public ObjectStore {
       Result<int> winners = race_for(name);
       std::ignore = remove(name);  // only `--keep` needs the right to
       if (!winners) return tl::unexpected(Error{winners.error().message, EAGAIN});  // it may be full
-      if (*winners > 1) return false;
+      if (*winners <= 1) continue;
+      has_let_two_writers_win = true;
+      return false;
     }
     return true;
   }

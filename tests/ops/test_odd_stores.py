@@ -45,6 +45,17 @@ def test_a_store_that_lets_writes_that_overlap_all_win_is_refused(binaries, clus
     assert "on writes that overlap" in expect(cluster, 1, *take_over)
 
 
+def test_a_store_that_was_caught_once_passes_no_later_race(scope, binaries, tmp_path, cluster, store):
+    create(cluster, "kv", binaries / "ccr-kv")
+    store.checks_condition = "before the body"
+    archiver = start_archiver(scope, cluster, tmp_path, "--all", "--to", URL)
+    archiver.wait_for_output("cannot archive kv: .*on writes that overlap")
+    store.checks_condition = "atomically"
+    create(cluster, "next", binaries / "ccr-kv")
+    archiver.wait_for_output("cannot archive next: .*on writes that overlap")
+    assert list(store.objects) == ["ccr/kv/README"]
+
+
 def test_without_etcd_an_archiver_finds_claims_or_says_why_not(scope, binaries, tmp_path, cluster, store):
     store.sort = lambda keys: sorted(keys, key=lambda key: key.split("/"))  # as SeaweedFS does
     store.page_size = 2
