@@ -20,14 +20,17 @@ using protocol::Stretch;
 constexpr Duration kLinkLimit = 30s;  // a slow disk may have to read a whole file first
 constexpr Duration kSyncLimit = 10s;
 
+Result<Replica*> idle_replica(Copy& copy) {
+  CCR_TRY(copy.storage().stored());
+  Replica* replica = copy.node() != nullptr ? copy.node()->idle_witness(Clock::now()) : nullptr;
+  if (replica == nullptr) return tl::unexpected(Error{"the copy is in use", EBUSY});
+  return replica;
+}
+
 template <typename Function>
 auto with_replica(const CopyRef& witness, Function function) {
   return witness.call([&](Copy& copy) -> std::invoke_result_t<Function, Replica&> {
-    if (const Result<protocol::Ticket> stored = copy.storage().stored(); !stored)
-      return tl::unexpected(stored.error());
-    Replica* replica = copy.node() != nullptr ? copy.node()->idle_witness(Clock::now()) : nullptr;
-    if (replica == nullptr) return tl::unexpected(Error{"the copy is in use", EBUSY});
-    return function(*replica);
+    return function(*CCR_TRY(idle_replica(copy)));
   });
 }
 
@@ -140,11 +143,12 @@ Result<Request> receive_request(net::BlockingLink& link) {
 
 }  // namespace
 
+// A rehearsal must find no way that the witness would then refuse.
 Result<Chain> find_chain(const CopyRef& witness, const std::vector<Stretch>& all) {
-  return with_replica(witness, [&](const Replica& replica) -> Result<Chain> {
-    const protocol::Log& log = replica.holding()->log;
-    std::vector<Stretch> chain = furthest_chain(log.history(), all);
-    return Chain{chain.empty() ? log.last() : log.position(chain.front().after.index), std::move(chain)};
+  return witness.call([&](Copy& copy) -> Result<Chain> {
+    const Replica& replica = *CCR_TRY(idle_replica(copy));
+    const protocol::Index kept = std::max(replica.released(), copy.store()->exact_from());
+    return protocol::recovery::find_chain(replica.holding()->log, kept, all);
   });
 }
 

@@ -4,15 +4,11 @@
 
 #include "host/copies.h"
 #include "net/blocking_link.h"
-#include "protocol/replication/stretch.h"
+#include "protocol/recovery/chain.h"
 
 namespace ccr::host {
 
-// The stretches that lead on from an entry of a witness's log.
-struct Chain {
-  protocol::Position start;
-  std::vector<protocol::Stretch> stretches;
-};
+using protocol::recovery::Chain;
 using VisitEntries = std::function<Result<>(const std::vector<protocol::Entry>&)>;
 
 // Fails with EBUSY while a primary feeds that witness.

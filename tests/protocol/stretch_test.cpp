@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "protocol/recovery/chain.h"
+
 namespace ccr::protocol {
 namespace {
 
@@ -32,6 +34,14 @@ TEST(Chain, LeavesEntriesThatALaterTermDropped) {
   EXPECT_THAT(furthest_chain(held(), {stretch({3, 27}, {3, 40}), stretch({1, 25}, {3, 28}),
                                       stretch({1, 26}, {2, 90}), stretch({1, 18}, {1, 50})}),
               ElementsAre(stretch({1, 20}, {1, 25}), stretch({1, 25}, {3, 27}), stretch({3, 27}, {3, 40})));
+}
+
+TEST(Chain, PartsFromNoEntryThatTheWitnessMustKeep) {
+  Log log({.term = 1, .index = 10});
+  while (log.last().index < 20) log.append(Entry::after(log.last(), 1, true, {}, {}));
+  const std::vector<Stretch> all{stretch({1, 15}, {2, 30}), stretch({1, 12}, {1, 25})};
+  EXPECT_THAT(recovery::find_chain(log, 15, all).stretches, ElementsAre(all[0]));
+  EXPECT_THAT(recovery::find_chain(log, 16, all).stretches, ElementsAre(stretch({1, 20}, {1, 25})));
 }
 
 TEST(Chain, NeverTakesALogBackToAnEarlierTerm) {
