@@ -174,7 +174,7 @@ struct CopyReport {
   std::optional<uint64_t> follows;       // only of a bridge: the index of the entry before its first
   std::optional<protocol::Spec> spec;    // of its image, which an upgrade may have left behind; from 0.4
   std::optional<uint64_t>
-      complete_at;                     // only of a witness that is filled, and lacks the log up to this index
+      complete_at;                     // up to 0.5.0: of a filled witness that lacks the log up to this index
   bool crashed_lately = false;         // its guest has, in the last ten minutes
   std::vector<std::string> awaited{};  // the hosts without which it cannot go on
   std::optional<protocol::Mark> whole{};  // the last epoch's end that it holds; from 0.5

@@ -12,6 +12,7 @@ inline constexpr Duration kAwaitRoomInterval = 1s;
 class DiskStorage final : public Storage {
  public:
   DiskStorage(Scrubber& scrubber, net::Loop& loop, std::shared_ptr<witness::Store> store, bool to_fill);
+  ~DiskStorage() override { store_->cancel_fill(); }
 
   protocol::Ticket store_term(protocol::Term term) override;
   protocol::Ticket store_entry(const protocol::Entry& entry) override { return store_->append(entry); }

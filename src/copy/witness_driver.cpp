@@ -83,10 +83,6 @@ void WitnessDriver::ask_for_renewal() {
 }
 
 void WitnessDriver::report(control::CopyReport& report, Time now) const {
-  if (report.complete && report.index < disk_.store()->exact_from()) {
-    report.complete_at = disk_.store()->exact_from();
-    report.complete = false;
-  }
   if (report.problem.empty()) report.problem = restore_obstacle_;
   if (const std::string delay = disk_.describe_delay(now); !delay.empty())
     report.problem += (report.problem.empty() ? "" : "; ") + delay;

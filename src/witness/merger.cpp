@@ -140,7 +140,8 @@ void Merger::consider() {
   } else if (!merging_) {
     // A fill or a hold keeps merges back, and must not let the log grow for ever. A full disk bounds it too.
     const bool is_too_long = surplus.released - surplus.mergeable > 2 * log_limit_ + image_bytes_;
-    allow(!lacks_room_ && is_too_long ? 0 : UINT64_MAX);
+    const bool awaits_entries = has_all_blocks_ && !catalog_.manifest();
+    allow(!lacks_room_ && is_too_long && !awaits_entries ? 0 : UINT64_MAX);
   }
   if (const bool waits = wait() != Wait::kNone; std::exchange(had_to_wait_, waits) != waits)
     background_.wake();
@@ -149,6 +150,11 @@ void Merger::consider() {
 void Merger::on_pressure() {
   if (!has_considered_) return;
   if (room_.is_short(folder_.disk->room())) catalog_.recall_readers();
+  consider();
+}
+
+void Merger::on_last_block() {
+  has_all_blocks_ = true;
   consider();
 }
 

@@ -34,7 +34,8 @@ class Merger {
 
   // Starts a merge if one is due. Call it whenever the catalog has changed.
   void consider();
-  void on_pressure();  // of the disk; nothing starts before the first consider, since holds may be missing
+  void on_pressure();    // of the disk; nothing starts before the first consider, since holds may be missing
+  void on_last_block();  // of the first fill, which now waits for entries, so that none may be held back
   bool backlogged() const { return catalog_.written_bytes() > allowance_; }
   Wait wait() const;  // as in Store
   bool could_free_room() const { return catalog_.has_merged_segments() || room_.slack() > 0; }
@@ -75,6 +76,7 @@ class Merger {
   Background& background_;
   MergeRoom room_;
   std::atomic<bool> has_considered_ = false;
+  std::atomic<bool> has_all_blocks_ = false;
   std::atomic<uint64_t> held_bytes_ = 0;          // of released log, that no merge may take yet
   std::atomic<uint64_t> allowance_ = UINT64_MAX;  // the guest is slowed while written_bytes is past this
   std::atomic<double> progress_ = 0;

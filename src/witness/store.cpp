@@ -23,6 +23,8 @@ using protocol::Index;
 constexpr uint64_t kQuickCheckBytes = 32 * kMiB;  // a larger copy is checked whole only after it has opened
 
 constexpr Duration kRoomPollInterval = 10ms;
+constexpr Duration kLogPollInterval = 200us;  // an upgrade's pause includes this wait
+constexpr Duration kLogStallLimit = 10s;
 
 Result<> check_not_recalled(const std::stop_token& reader) {
   if (!reader.stop_requested()) return {};
@@ -94,15 +96,14 @@ protocol::Index last_epoch_end(const LogEnd& log) {
 }
 
 // A merge or a renewal leaves pages only to entries that were released. Nothing may cut those, even if the
-// batch with that mark has been lost since.
+// batch with that mark has been lost since. Up to 0.5.0 a first fill could end ahead of its log.
 Result<> release_what_the_image_needs(const Folder& folder, const Manifest& manifest, LogEnd& log) {
+  if (const Index last = log.state.released.index + log.unreleased.size(); last < manifest.exact_from)
+    return fail("the log in {} lacks entry {}", folder.path.string(), last + 1);
   const auto is_of_first_fill = [](const auto& block) { return block.second.version == 0; };
   if (!manifest.filled_as_of.empty() && std::ranges::all_of(manifest.blocks, is_of_first_fill)) return {};
-  for (; log.state.released.index < manifest.exact_from; log.unreleased.pop_front()) {
-    if (log.unreleased.empty())
-      return fail("the log in {} lacks entry {}", folder.path.string(), log.state.released.index + 1);
+  for (; log.state.released.index < manifest.exact_from; log.unreleased.pop_front())
     log.state.released = log.unreleased.front();
-  }
   return {};
 }
 
@@ -210,6 +211,20 @@ struct Store::State {
     return fail_errno("{}: fill", folder.image().string());
   }
 
+  // A block says only up to which index it has the changes. The log alone knows of which history those are.
+  Result<> await_log(const Manifest& filled) {
+    merger.on_last_block();
+    Index last = filled.checkpoint.position.index;
+    for (Time limit = Clock::now() + kLogStallLimit;; std::this_thread::sleep_for(kLogPollInterval)) {
+      const Index durable = catalog.durable().state.last_index;
+      CCR_TRY(background.status());
+      if (durable > last) std::tie(last, limit) = std::pair(durable, Clock::now() + kLogStallLimit);
+      if (last >= filled.exact_from) return {};
+      if (is_fill_cancelled || Clock::now() >= limit)
+        return fail("the fill waited in vain for entry {}: the last was {}", filled.exact_from, last);
+    }
+  }
+
   // By the slice, so that merges can free the log meanwhile.
   void check_in_background() {
     background.spawn("witness-scrub", [this]() -> Result<> {
@@ -236,6 +251,7 @@ struct Store::State {
   Merger merger;
   LogWriter log;
   std::optional<Fill> fill;
+  std::atomic<bool> is_fill_cancelled = false;
   std::atomic<bool> probing = false;
 };
 
@@ -334,6 +350,7 @@ Result<> Store::finish() {
   CCR_CHECK(state_->fill.has_value());
   CCR_TRY(state_->background.status());
   Manifest manifest = CCR_TRY(state_->fill->finish());
+  CCR_TRY(state_->await_log(manifest));
   CCR_TRY(state_->manifest.save(manifest));
   state_->catalog.install(std::move(manifest));
   state_->fill.reset();
@@ -341,14 +358,16 @@ Result<> Store::finish() {
   return {};
 }
 
+void Store::cancel_fill() { state_->is_fill_cancelled = true; }
+
 Ticket Store::accept_term(protocol::Term term) { return state_->log.accept_term(term); }
 Ticket Store::append(const protocol::Entry& entry) { return state_->log.append(entry); }
 
-// A fill may end before any batch says that the entries in its blocks stay.
+// A fill may end before any batch says that the entries in its blocks stay. Until then they may have any.
 Ticket Store::truncate(Index keep_through) {
-  if (keep_through < exact_from())
+  if (const ManifestPtr filled = state_->catalog.manifest(); !filled || keep_through < filled->exact_from)
     state_->background.stop(
-        {fmt::format("its image has changes of entry {}, which was dropped", exact_from())});
+        {fmt::format("its image has changes of entry {}, which was dropped", keep_through + 1)});
   return state_->log.truncate(keep_through);
 }
 

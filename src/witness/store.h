@@ -90,7 +90,9 @@ class Store final : public image::BlockSink {
   Result<> seed(const protocol::Checkpoint& start) override;
   Result<> put(const image::BlockRun& run) override;
   Result<> catch_up(protocol::Index index) override;
+  // It waits until the log is durable up to exact_from, and fails if that gets no entry for 10 s.
   Result<> finish() override;
+  void cancel_fill();  // ends that wait
 
   // From the event loop. None of these blocks, and nothing is written before the next flush.
   Ticket accept_term(protocol::Term term);
@@ -110,7 +112,7 @@ class Store final : public image::BlockSink {
   uint64_t queued_bytes() const;  // appended and not yet durable
   uint64_t disk_bytes() const;
   uint64_t full_load_bytes(bool is_archived) const;  // the room in which it never slows its guest
-  // Before this entry the image is not of one moment. Only a fill can end before the log has it.
+  // Before this entry the image is not of one moment. The log has it, and may not be cut below it.
   protocol::Index exact_from() const;
   bool backlogged() const;       // the merge is behind: slow the guest. wake_fd fires when this ends.
   Wait wait() const;             // wake_fd fires when this changes

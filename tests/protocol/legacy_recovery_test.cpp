@@ -138,16 +138,14 @@ TEST_F(Recovery, ForceGivesUpOnlyTheCopiesThatItCouldCompare) {
   EXPECT_THAT(plan(true).record.outdone, ElementsAre(4, 5, 7));
 }
 
-TEST_F(Recovery, AWitnessWhoseLogEndsBeforeItsFillNeedsABridgeThatGoesOn) {
+TEST_F(Recovery, Bug6601AFillThatEndedAheadOfItsLogTakesNoBridge) {
   evidence.stored = record;
   const Member old = add({4, Role::kWitness, "x", "x:1"}, 50).member;
   recovery::CopyAnswer& unfinished = add({5, Role::kWitness, "y", "y:1"}, 100);
   unfinished.complete = false;
   unfinished.complete_at = 120;
-  add_bridge(6, 80, 119);
+  add_bridge(6, 80, 120);
   EXPECT_THAT(plan(true).record.replicas, ElementsAre(old));
-  const Member bridge = add_bridge(7, 80, 120);
-  EXPECT_EQ(plan(true).record.bridge, (protocol::Bridge{bridge, evidence.copies[1].member}));
 }
 
 TEST_F(Recovery, KnowsOfATimersHaltThatEtcdHasForgotten) {

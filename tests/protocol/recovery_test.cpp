@@ -191,20 +191,31 @@ TEST_F(NotarisedRecovery, Bug301TheFenceNamesEachHostThatMayStandInForAnother) {
   EXPECT_THAT(stand_ins(), ElementsAre("d"));
 }
 
-TEST_F(NotarisedRecovery, Bug1201ForceExtendsAWitnessThatWentBackOrWasNotYetWhole) {
+TEST_F(NotarisedRecovery, Bug1201ForceExtendsAWitnessThatWentBackOrIsNotNamed) {
   record.replicas = {home};
   record.distrusted = home.id;
   add(home, 70).whole->term = note.term = 3;
-  recovery::CopyAnswer& recruit = add(far, 65);
-  std::tie(recruit.complete, recruit.complete_at, recruit.whole->term) = std::tuple(false, 80, 3);
+  add(far, 65).whole->term = 3;
   hear("pswxy", record);
   evidence.stopgaps = {{.after = {3, 60}, .last = note}};
-  EXPECT_THAT(recovery::plan_extensions(evidence, false), ElementsAre());
+  EXPECT_THAT(recovery::plan_extensions(evidence, false),
+              ElementsAre(::testing::Field(&recovery::Extension::witness, far)));
   EXPECT_EQ(recovery::plan_extensions(evidence, true).size(), 2U);
   evidence.on_extended(home, note);
   EXPECT_EQ(plan(true).reach, note);
   evidence.on_extended(far, note);
   EXPECT_EQ(plan(true).kind, Kind::kSafe);
+}
+
+TEST_F(NotarisedRecovery, Bug6601AFillThatEndedAheadOfItsLogTakesNoStopgapLog) {
+  record.replicas = {home};
+  recovery::CopyAnswer& recruit = add(far, 65);
+  std::tie(recruit.complete, recruit.complete_at) = std::tuple(false, 80);
+  hear("psxy", record);
+  evidence.stopgaps = {{.after = {note.term, 60}, .last = note}};
+  EXPECT_THAT(recovery::plan_extensions(evidence, true), ElementsAre());
+  evidence.on_extended(far, note);
+  EXPECT_FALSE(recovery::plan_recovery(evidence, true));
 }
 
 TEST_F(NotarisedRecovery, Bug1201ForceNamesTheLaterEntriesThatItCannotTake) {

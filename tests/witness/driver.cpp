@@ -1,5 +1,7 @@
 #include "tests/witness/driver.h"
 
+#include <future>
+
 #include "witness/renewal.h"
 
 namespace ccr::witness {
@@ -18,9 +20,12 @@ Result<> Driver::fill(Store& store) {
     CCR_TRY(store.put(history_.block(turn * 7 % History::kBlocks, history_.last())));
   }
   exact_from_ = history_.last();
-  CCR_TRY(store.finish());
-  filled_ = true;
-  return wait(store);
+  std::future<Result<>> finished =
+      std::async(std::launch::async, [&] { return store.finish().map([&] { filled_ = true; }); });
+  finished.wait_for(20ms);  // the log's later writes wait for a poll, so the fill can get ahead of them
+  Result<> written = wait(store);
+  CCR_TRY(finished.get());
+  return written;
 }
 
 Result<> Driver::step(Store& store) {

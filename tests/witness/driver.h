@@ -29,7 +29,6 @@ class Driver {
   Result<size_t> judge(Store::Opened& opened, const Bounds& bounds) const;
   // Goes on from such a state, with the store that was opened in it.
   void resume(size_t state, const Recovered& recovered);
-  bool log_reaches_the_fills_end() const { return history_.last() >= exact_from_; }
 
   const History& history() const { return history_; }
 

@@ -1,7 +1,7 @@
 // Cuts the power before each kind of change to the disk, and opens what is left.
+#include <future>
 #include <thread>
 
-#include "tests/sim/open_bug.h"
 #include "tests/witness/driver.h"
 #include "tests/witness/simulated_disk.h"
 #include "witness/manifest.h"
@@ -47,8 +47,6 @@ class PowerLoss : public StoreTest {
       for (const Crash& crash : crashes) CCR_TRY(restart(driver, crash, false));
       CCR_TRY(restart(
           driver, crashes[crashes.size() - 1 - random() % std::max<size_t>(crashes.size() / 4, 1)], true));
-      // The driver would go on with other entries, which is bug 6601, below.
-      if (!driver.log_reaches_the_fills_end()) break;
     }
     return {};
   }
@@ -193,20 +191,59 @@ TEST_P(PowerLossOfKind, LosesNothingOnADiskThatIsAlsoFullSlowAndFailing) {
 INSTANTIATE_TEST_SUITE_P(Guests, PowerLossOfKind,
                          testing::Values(History::Kind::kMixed, History::Kind::kDense));
 
-TEST_F(PowerLoss, OpenBug6601AFillAheadOfItsLogTakesAnotherHistory) {
-  History history(1);
-  store_ = Store::create(directory_, test_member(), test_spec(), options_).value();
-  ASSERT_OK(store_->seed(history.at(History::kFirst).checkpoint()));
-  history.extend(1, true, 20);
-  for (BlockNumber block = 0; block < History::kBlocks; ++block)
-    ASSERT_OK(store_->put(history.block(block, history.last())));
-  ASSERT_OK(store_->finish());
+// Its blocks are as of an entry that its log has yet to get.
+class FillAheadOfItsLog : public StoreTest {
+ protected:
+  void SetUp() override {
+    store_ = Store::create(directory_, test_member(), test_spec(), kTinyLog).value();
+    ASSERT_OK(store_->seed(history_.at(History::kFirst).checkpoint()));
+    while (!store_->backlogged()) ASSERT_OK(append_epochs(*store_, history_, 1));
+    ASSERT_OK(wait_for(*store_, store_->append(history_.extend(1, true, 20))));
+    history_.extend(1, true, 20);
+    for (BlockNumber block = 0; block < History::kBlocks; ++block)
+      ASSERT_OK(store_->put(history_.block(block, history_.last())));
+    finished_ = std::async(std::launch::async, [this] { return store_->finish(); });
+    ASSERT_TRUE(eventually([&] { return !store_->backlogged(); }));  // or that entry would only trickle in
+  }
 
-  history.truncate(History::kFirst);
+  Ticket append_last() { return store_->append(history_.at(history_.last()).entry); }
+
+  std::future<Result<>> finished_;
+};
+
+TEST_F(FillAheadOfItsLog, EndsOnceTheLogHasCaughtUp) {
+  ASSERT_OK(wait_for(*store_, append_last()));
+  ASSERT_OK(finished_.get());
+  ASSERT_OK(reopen());
+  ASSERT_OK(check_snapshot(*store_, history_, history_.last()));
+}
+
+TEST_F(FillAheadOfItsLog, Bug6601LeavesNoCopyIfItsPrimaryDies) {
+  store_->cancel_fill();
+  EXPECT_THAT(error_of(finished_.get()), testing::HasSubstr("waited in vain"));
+  EXPECT_THAT(error_of(reopen()), testing::HasSubstr("fill did not finish"));
+}
+
+TEST_F(FillAheadOfItsLog, Bug6601TakesNoOtherHistory) {
+  history_.truncate(history_.last() - 2);
   store_->accept_term(2);
-  const bool is_taken = wait_for(*store_, store_->append(history.extend(2, true, 20))).has_value();
-  sim::expect_broken(!is_taken || check_snapshot(*store_, history, history.last()).has_value(),
-                     "a witness never joins two histories");
+  store_->truncate(history_.last());
+  store_->append(history_.extend(2, true, 20));
+  EXPECT_FALSE(wait_for(*store_, store_->append(history_.extend(2, true, 20))));
+  EXPECT_THAT(error_of(finished_.get()), testing::HasSubstr("was dropped"));
+}
+
+TEST_F(FillAheadOfItsLog, Bug6601DoesNotOpenAsAnEarlierReleaseLeftIt) {
+  const Path short_log = scratch_ / "short";
+  std::filesystem::create_directory(short_log);
+  for (const auto& file : std::filesystem::directory_iterator(directory_)) {
+    std::error_code has_gone;  // a spare segment may be renamed meanwhile
+    std::filesystem::copy(file, short_log, has_gone);
+  }
+  ASSERT_OK(wait_for(*store_, append_last()));
+  ASSERT_OK(finished_.get());
+  std::filesystem::copy(directory_ / "manifest", short_log);
+  EXPECT_THAT(error_of(Store::open(short_log, {})), testing::HasSubstr("lacks entry"));
 }
 
 class SkippedSync : public PowerLoss, public testing::WithParamInterface<const char*> {};

@@ -22,7 +22,7 @@ struct CopyAnswer {
   std::string problem{};               // if not empty, what keeps it from taking over
   std::optional<Index> follows{};      // only of a bridge: the entry before its first
   std::optional<Spec> spec{};          // of its image, which an upgrade may have left behind
-  std::optional<Index> complete_at{};  // only of a witness that is filled, and lacks the log up to there
+  std::optional<Index> complete_at{};  // up to 0.5.0: of a filled witness that lacks the log up to there
   bool crashed_lately = false;         // its guest has
   std::vector<std::string> awaited{};  // the hosts without which it cannot go on
   std::optional<Mark> whole{};         // the last epoch's end that it holds

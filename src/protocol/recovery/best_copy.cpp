@@ -52,7 +52,6 @@ std::vector<std::string> describe_forks_of(const Evidence& evidence, const Recor
 // came of a handback, or of a restore that was refused.
 bool can_extend(const Record& record, const CopyAnswer& bridge, const CopyAnswer& copy) {
   if (!bridge.follows || is_spoilt(bridge) || copy.member.role != Role::kWitness) return false;
-  if (bridge.index < copy.complete_at) return false;
   if (copy.index < *bridge.follows) return false;
   if (copy.spec && bridge.spec && !describe_one_image(*copy.spec, *bridge.spec)) return false;
   if (copy.member.id == record.distrusted) return copy.index <= bridge.index;  // a restore adds an entry
@@ -66,13 +65,13 @@ std::vector<Source> find_sources(const Evidence& evidence, const Record& record)
   const CopyAnswer* named = usable_bridge(evidence, record);
   std::vector<Source> sources;
   for (const CopyAnswer& copy : evidence.copies) {
-    if (!copy.complete && !copy.complete_at) continue;
+    if (!copy.complete) continue;
     const size_t before = sources.size();
     for (const CopyAnswer& bridge : evidence.copies) {
       const bool is_recorded = &bridge == named && copy.member.id == record.bridge->witness.id;
       if (is_recorded || can_extend(record, bridge, copy)) sources.push_back({&copy, &bridge});
     }
-    if (sources.size() == before && copy.complete) sources.push_back({&copy});
+    if (sources.size() == before) sources.push_back({&copy});
   }
   return sources;
 }

@@ -155,11 +155,8 @@ LastRecord ask_members(const Evidence& evidence) {
 // Notes and floors end epochs, so it makes no difference to them whether that entry does.
 void Evidence::on_extended(const Member& witness, const Mark& last) {
   for (CopyAnswer& copy : copies) {
-    if (copy.member != witness || copy.whole >= last) continue;
-    if (copy.complete_at > last.index) continue;
+    if (copy.member != witness || !copy.complete || copy.whole >= last) continue;
     extended_from.try_emplace(witness.id, copy.whole.value_or(Mark()));
-    copy.complete = true;
-    copy.complete_at.reset();
     copy.whole = last;
     copy.index = last.index;
     copy.term = std::max(copy.term, last.term);

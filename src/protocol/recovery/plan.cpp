@@ -81,12 +81,12 @@ const CopyAnswer* trusted_primary(const Evidence& evidence, const Record& last) 
 }
 
 bool can_take_logs(const Record& last, const CopyAnswer& copy) {
-  return copy.member.role == Role::kWitness && (copy.complete || copy.complete_at) &&
-         !stems_from_rollback(last, copy) && copy.spec.value_or(last.spec).conversion == last.spec.conversion;
+  return copy.member.role == Role::kWitness && copy.complete && !stems_from_rollback(last, copy) &&
+         copy.spec.value_or(last.spec).conversion == last.spec.conversion;
 }
 
 bool is_sound_witness(const Record& last, const CopyAnswer& copy) {
-  return can_take_logs(last, copy) && copy.complete && copy.member.id != last.distrusted &&
+  return can_take_logs(last, copy) && copy.member.id != last.distrusted &&
          (copy.record.version == 0 || generation_of(copy.record) == generation_of(last));
 }
 
