@@ -101,10 +101,19 @@ class ArchiveCommand : public ClusterCommand {
     });
   }
 
+  // An archiver that starts in an outage must outwait it. Each use of the record asks the notaries again.
+  static Result<protocol::Spec> spec_of(const Cluster& cluster, const std::string& name) {
+    const std::optional<protocol::Lookup> stored = CCR_TRY(cluster.directory->find(name));
+    if (!stored || CCR_TRY(cluster.notaries->seal(*stored)).state != protocol::Lookup::State::kUnsealed)
+      return CCR_TRY(cluster.find(name)).spec;
+    spdlog::warn("{} waits for its notaries", name);
+    return stored->record.spec;
+  }
+
   Result<std::vector<protocol::Spec>> chosen(const Cluster& cluster) const {
     std::vector<protocol::Spec> specs;
     for (const std::string& name : std::set(names_.begin(), names_.end()))
-      specs.push_back(CCR_TRY(cluster.find(name)).spec);
+      specs.push_back(CCR_TRY(spec_of(cluster, name)));
     if (!all_) return specs;
     const directory::Listing listing = CCR_TRY(cluster.directory->list_each());
     for (const protocol::Lookup& stored : listing.readable) specs.push_back(stored.record.spec);

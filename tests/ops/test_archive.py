@@ -190,6 +190,15 @@ def test_replies_waits_for_an_archiver_that_is_back(scope, binaries, tmp_path, c
     assert (list(sent.values()), done.returncode) == ([b":1\r\n"], 0), done.stderr
 
 
+def test_an_archiver_that_starts_in_a_power_cut_outwaits_it(scope, binaries, tmp_path):
+    cluster = LocalCluster(scope, binaries / "ccr", tmp_path, ["--hosts", 5])
+    create(cluster, "kv", binaries / "ccr-kv")
+    with hosts_down(scope, cluster, tmp_path, [*HOSTS, "host4", "host5"]):
+        archiver = start_archiver(scope, cluster, tmp_path, "kv", "--to", tmp_path / "vault")
+        archiver.wait_for_output("waits for its notaries")
+    await_base(archiver)
+
+
 def test_a_forced_recovery_begins_a_history_and_a_namesake_is_refused(scope, binaries, tmp_path):
     cluster = LocalCluster(scope, binaries / "ccr", tmp_path, ["--hosts", 3])
     control, url = cluster.control, tmp_path / "vault/kv"
