@@ -133,6 +133,17 @@ TEST_F(Successor, HastensAndNamesOnlyAPeerThatHoldsTheGuest) {
   EXPECT_NE(stream->why_waiting().value().find("10.0.0.1:2,"), std::string::npos);
 }
 
+TEST_F(Successor, GivesAReasonForAsLongAsItHoldsTheGuest) {
+  inherit(0, true);
+  answer_probe(1, 0);
+  bring(1, 100, false);
+  run_for(400ms);
+  EXPECT_TRUE(stream->is_probing());
+  EXPECT_TRUE(stream->why_waiting());
+  run_for(200ms);
+  EXPECT_FALSE(stream->why_waiting());
+}
+
 TEST_F(Successor, OpenBug5901APeerThatIgnoresIcmpHoldsTheGuest) {
   inherit(0, true);
   answer_probe(1, 100);

@@ -235,7 +235,7 @@ bool AddressStream::awaits_resent_input() {
 std::optional<std::string> AddressStream::why_waiting() {
   if (!began_ || !is_probing()) return std::nullopt;
   const std::vector<tcp::Connection*> unsettled = service_->unsettled();
-  if (unsettled.empty()) return std::nullopt;
+  if (unsettled.empty()) return "after an outage its guest waits for its clients' backlog";
   const tcp::Tuple& first = (*std::ranges::min_element(unsettled, {}, &tcp::Connection::id))->tuple();
   return fmt::format("after an outage its guest waits for the client at {}{}, which may have left",
                      first.peer.text(first.peer_port),
