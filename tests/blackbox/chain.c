@@ -8,6 +8,7 @@
 // "where" is answered by ARGUMENT SERIAL LINK. It is no part of the chain, and nor are other lines, which
 // make the guest misbehave. The argument "dozing" slows its timer until "wake", "hot" keeps the noise to 1
 // MiB, and with "scattering" each step also counts on 1,000 cache lines, and aborts if one of those is wrong.
+// Built with FEED, each step also publishes SERIAL LINK.
 #include <ccr/guest.h>
 #include <inttypes.h>
 #include <stdio.h>
@@ -109,6 +110,9 @@ static void step(ccr_conn conn, const char* line, size_t noise_bytes) {
   ccr_send(conn, reply, (size_t)size);
   block->writer = serial;
   last_link = link;
+#ifdef FEED
+  ccr_publish(NULL, reply, (size_t)snprintf(reply, sizeof reply, "%" PRIu64 " %" PRIx64, serial, link));
+#endif
 }
 
 static void say_where(ccr_conn conn) {

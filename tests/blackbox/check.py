@@ -16,6 +16,7 @@ from pathlib import Path
 import archives  # noqa: F401 (it adds to SCENARIOS)
 import doctored
 import evidence
+import files  # noqa: F401 (likewise)
 import forced  # noqa: F401 (likewise)
 import histories  # noqa: F401 (likewise)
 import keeping  # noqa: F401 (likewise)
@@ -26,6 +27,7 @@ import moves  # noqa: F401 (likewise)
 import operations  # noqa: F401 (likewise)
 import partitions  # noqa: F401 (likewise)
 import pretences  # noqa: F401 (likewise)
+import racks  # noqa: F401 (likewise)
 import second_disks  # noqa: F401 (likewise)
 import servers  # noqa: F401 (likewise)
 import shortages  # noqa: F401 (likewise)
@@ -36,6 +38,8 @@ import takeovers  # noqa: F401 (likewise)
 from judge import judge_folder, summary
 from lab import GATEWAYS, Lab, run
 from scenarios import SCENARIOS
+
+FOLLOWS_A_FORK = {"memory intact", "clock and timer", "a datagram is of the one history"}
 
 
 def parse_options():
@@ -51,6 +55,8 @@ def parse_options():
     parser.add_argument("--out", type=path, required=True, help="a new folder for records and logs")
     parser.add_argument("--scratch", type=path, default="/dev/shm", help="where the nodes' disks go")
     parser.add_argument("--only", nargs="+", default=["*"], metavar="GLOB", help=" ".join(SCENARIOS))
+    parser.add_argument("--by-address", action="store_true", help="give each workload an address")
+    parser.add_argument("--publish", action="store_true", help="have each step send a datagram too")
     parser.add_argument("--jobs", type=int, default=max(1, os.cpu_count() // 4), help="clusters at once")
     parser.add_argument("--subnet", type=ipaddress.ip_network, default="192.0.2.0/24", help="for the nodes")
     parser.add_argument("--patience", type=float, default=30, help="seconds for a command or a recovery")
@@ -60,15 +66,16 @@ def parse_options():
     return parser.parse_args()
 
 
-def build_guest(programs, target, scenario):
+def build_guest(programs, target, scenario, feed):
     compiler = programs / "ccr-cc" if scenario.instrumented else "cc"
     defines = [] if scenario.released else ["-DUPGRADABLE"]
+    feeds = [f'-DFEED="{feed}"'] if feed else []
     os.environ["PKG_CONFIG_PATH"] = str(programs.parent / "lib/pkgconfig")
     if scenario.manner == "server":
         source = Path(__file__).with_name("server.c")
-        return run(programs / "ccr-cc", "-O2", f"-I{programs.parent}/include", source, "-o", target)
+        return run(programs / "ccr-cc", "-O2", *feeds, f"-I{programs.parent}/include", source, "-o", target)
     flags = run("pkg-config", "--cflags", "--libs", "ccr-guest").split()
-    run(compiler, "-O2", *defines, Path(__file__).with_name("chain.c"), "-o", target, *flags)
+    run(compiler, "-O2", *defines, *feeds, Path(__file__).with_name("chain.c"), "-o", target, *flags)
 
 
 def first_programs(options, scenario):
@@ -80,12 +87,16 @@ def play(options, name, scratch):
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     scenario, out = SCENARIOS[name], options.out / name
     programs = first_programs(options, scenario)
-    build_guest(programs, scratch / "chain", scenario)
-    flags = {"h2": [f"--uplink={scenario.uplink}"]} if scenario.uplink else {}
+    feed = options.subnet[1] if options.publish and not scenario.released else None
+    build_guest(programs, scratch / "chain", scenario, feed)
+    flags = {f"h{number}": list(words) for number, words in enumerate(scenario.flags, 1)}
+    if scenario.uplink:
+        flags.setdefault("h2", []).append(f"--uplink={scenario.uplink}")
     log_limit = "96MiB" if scenario.manner == "hot" else "8MiB"  # a short log is never renewed
     lab = Lab(options, out, scratch, scenario.hosts, programs, flags, scenario.ahead, log_limit)
     lab.use(programs / "ccr")
-    lab.create(scratch / "chain", scenario.placements, scenario.manner)
+    addresses = [lab.workload_address(n) for n in range(len(scenario.placements)) if options.by_address]
+    lab.create(scratch / "chain", scenario.placements, scenario.manner, addresses, feed)
     if scenario.released != "refused":
         lab.use(options.programs / "ccr")
     lab.observe("machine", "--disk", scratch)
@@ -123,10 +134,7 @@ def launch(options, name):
         return False
     verdict = json.loads((out / "verdict.json").read_text())
     if name == "rolled-back-disk-and-the-good-one-lost":
-        caught = set(verdict["broken"]) - {"memory intact", "clock and timer"} == {
-            "one history",
-            "no rollback",
-        }
+        caught = set(verdict["broken"]) - FOLLOWS_A_FORK == {"one history", "no rollback"}
         print(f"{name}: {'ok: the judge sees the forced loss' if caught else 'FAILED'}", flush=True)
         return caught
     print(f"{name}: {summary(verdict)}", flush=True)

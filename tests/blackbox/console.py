@@ -22,6 +22,8 @@ class Console:
         self.use(program)
         self.mark = Marks(out / "marks.jsonl")
         self.workloads = {}
+        self.addresses = {}  # by port, of the workloads that have one
+        self.feed = None  # the address to which they publish
         self.recorders = []
         self.clients = None
 
@@ -32,6 +34,11 @@ class Console:
         link.replace(self.out / "ccr")
 
     def ccr(self, *words, extra_s=0):
+        forces = words[0] == "recover" and "--force" in words
+        with self.mark.resets() if forces else contextlib.nullcontext():
+            return self.call(words, extra_s)
+
+    def call(self, words, extra_s):
         try:
             return subprocess.run(
                 [self.program, *map(str, words)],
@@ -49,11 +56,16 @@ class Console:
         self.mark.expect(f"ccr {words[0]} succeeds", done.returncode == 0, done.stdout + done.stderr)
         return done.returncode == 0
 
-    def create(self, guest, placements, manner="first"):
+    def create(self, guest, placements, manner="first", addresses=(), feed=None):
+        """`addresses` has an IP interface for each workload, or none for any."""
+        self.addresses = {FIRST_PORT + number: each for number, each in enumerate(addresses)}
+        self.feed = feed
         for number, hosts in enumerate(placements):
             name, port = f"w{number}", FIRST_PORT + number
             places = [f"--{role}={host}" for role, host in zip(ROLES, hosts)]
             flags = ["--memory=128MiB", f"--port={port}", "--hang-limit=2s", *places]
+            flags += [f"--address={self.addresses[port]}"] if addresses else []
+            flags += [f"--publish={feed}:{port}"] if feed else []
             if not self.must("create", name, *flags, "--", guest, manner):
                 raise RuntimeError(f"{name} was not created")
             self.workloads[name] = port
@@ -95,6 +107,11 @@ class Console:
 
     def start_load(self, gateways, rate, noise, idle=(), dozing=False):
         self.mark.phase("calm")
+        ports = [f"{name}={port}" for name, port in self.workloads.items()]
+        if self.feed:
+            self.observe("feed", "--bind", self.feed, "--workload", *ports)
+        if self.addresses:
+            ports = [f"{name}={self.addresses[port].ip}:{port}" for name, port in self.workloads.items()]
         self.observe("status", "--ccr", self.out / "ccr", *(["--every=1"] if dozing else []))
         self.observe(
             "clients",
@@ -108,7 +125,7 @@ class Console:
             "--gateway",
             *(f"{name}={address}" for name, address in gateways.items()),
             "--workload",
-            *(f"{name}={port}" for name, port in self.workloads.items()),
+            *ports,
         )
         self.clients = self.recorders[-1]
         while not (self.out / "clients.jsonl").exists() and self.clients.poll() is None:

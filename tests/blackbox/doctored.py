@@ -305,6 +305,30 @@ def most_guests_starved(lines):
     starve(lines, 4, slower=10)
 
 
+@breaks("same connection")
+def address_drops_with_the_gateways(lines):
+    last = answers(lines)[-1]
+    for line in lines["clients"] + lines["marks"]:
+        line.update({"open": {"gateway": record.ADDRESS}, "phase": {"drops": ["*"]}}.get(line["event"], {}))
+    lines["clients"].append({**last, "event": "closed"})
+
+
+def publish(lines, replies):
+    texts = [(line["t"], line["text"].split()) for line in replies]
+    lines["feed"] = [{"t": t, "workload": "w0", "text": f"{words[0]} {words[4]}"} for t, words in texts]
+
+
+@breaks("a datagram is of the one history")
+def datagram_of_a_lost_state(lines):
+    publish(lines, answers(lines))
+    rewrite(middle(lines["feed"]), 1, lambda link: link + "0")
+
+
+@breaks("datagrams keep coming")
+def datagrams_end(lines):
+    publish(lines, answers(lines)[:1000])
+
+
 @breaks("served")
 def no_clients(lines):
     lines["clients"].clear()

@@ -70,7 +70,7 @@ class Judge:
     def connection(self, conn, opened, sent, got, closed):
         workload, gateway = opened["workload"], opened["gateway"]
         for line in closed:
-            excused = self.allowed("drops", gateway, line["t"], line["t"])
+            excused = self.may_close(gateway, opened["t"], line["t"])
             self.require(excused, "same connection", f"{conn} on {gateway}: {line}")
             if len(got) < len(sent):
                 self.wait(workload, gateway, sent[len(got)]["t"], line["t"])
@@ -90,6 +90,12 @@ class Judge:
             self.wait(workload, gateway, request["t"], answer["t"])
             self.silence(workload, max(heard, request["t"]), answer["t"])
             heard = answer["t"]
+
+    def may_close(self, gateway, opened, closed):
+        if gateway != record.ADDRESS:
+            return self.allowed("drops", gateway, closed, closed)
+        resets = [mark for mark in self.lines["marks"] if mark["event"] == "resets"]
+        return any(opened < mark["t"] and mark["since"] < closed for mark in resets)
 
     def clock(self, workload, reading, start, end):
         behind = reading < start - CLOCK_ERROR_S and not self.allowed("lagging", workload, start, end)
@@ -149,6 +155,17 @@ class Judge:
             intact = unseen or (reply.writer, reply.found) == (writer, left)
             self.require(intact, "memory intact", (workload, reply, writer, left))
             last_writes[reply.block] = (reply.serial, reply.left)
+
+    def feed(self, workload):
+        """A datagram of a state that was then lost has a link that the chain lacks."""
+        links = {reply.serial - 1: reply.previous for reply in self.replies[workload]}
+        links |= {reply.serial: reply.link for reply in self.replies[workload]}
+        heard = [line for line in self.lines["feed"] if line["workload"] == workload]
+        for line in heard:
+            serial, link = line["text"].split()
+            is_kept = links.setdefault(int(serial), link) == link
+            self.require(is_kept, "a datagram is of the one history", line)
+        self.require(heard and heard[-1]["t"] > self.phases[-1]["t"], "datagrams keep coming", heard[-1:])
 
     def outages(self):
         since = {}
@@ -329,6 +346,8 @@ class Judge:
             self.require(served, "served", f"{workload} answered nothing in the last phase")
             if self.replies[workload]:
                 self.history(workload)
+            if "feed" in self.lines:
+                self.feed(workload)
         for mark in self.lines["marks"]:
             if mark["event"] == "fair shares":
                 self.fair_shares(*self.during(mark["t"], mark["t"]), workloads)
@@ -338,6 +357,7 @@ class Judge:
                     self.require(not phase["t"] < reply.got < phase["end"], "no disk, no reply", reply)
         return {
             "replies": sum(map(len, self.replies.values())),
+            "datagrams": len(self.lines.get("feed", [])),
             "broken": {key: {"count": len(each), "first": str(each[0])} for key, each in self.broken.items()},
             "pauses": list(self.pauses.values()),
             "restores": self.restores,

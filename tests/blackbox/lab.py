@@ -6,6 +6,7 @@ root, in network, mount and process namespaces of its own: their end removes eve
 
 import contextlib
 import fcntl
+import ipaddress
 import json
 import os
 import signal
@@ -20,6 +21,7 @@ from record import ETCD
 
 GATEWAYS = ["g1", "g2"]
 HOST_PORT = 7000
+FIRST_ADDRESS = 100  # of the workloads', within the subnet
 NOTARIES = 5  # hosts with no other role make up this number, as the manual asks
 FAKETIME = "/usr/lib/x86_64-linux-gnu/faketime/libfaketimeMT.so.1"
 FIFREEZE, FITHAW, EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING = 0xC0045877, 0xC0045878, 0x8004587D, 2
@@ -54,6 +56,8 @@ class Lab(Console):
         self.blocks = []
         self.frozen = set()
         self.unpowered = set()
+        self.dark = set()  # by address, the machines whose kernels must not answer for them
+        self.shapes = {}
         self.markers = {}
         (scratch / "secret").touch(0o600)
         (scratch / "secret").write_bytes(os.urandom(32))
@@ -70,6 +74,10 @@ class Lab(Console):
 
     def url(self, member):
         return f"http://{self.address[member]}:2379"
+
+    def workload_address(self, number):
+        subnet = self.options.subnet
+        return ipaddress.ip_interface((subnet[FIRST_ADDRESS + number], subnet.prefixlen))
 
     def await_nodes(self):
         deadline = time.time() + self.patience
@@ -107,6 +115,7 @@ class Lab(Console):
             f"--listen={address}:{self.ports.get(node, HOST_PORT)}",
             f"--data={data}/ccr",
             "--roles=notary" if node in self.notaries else f"--log-limit={self.log_limit}",
+            *(["--client-device=eth0"] if self.options.by_address and node in self.hosts else []),
             *self.flags.get(node, []),
         ]
 
@@ -170,7 +179,9 @@ class Lab(Console):
 
     def power_off(self, *nodes, silent=True):
         """Kills the nodes, and drops what the hosts among them have not synced. `restore` undoes it."""
+        machines = set(nodes) & set(self.hosts if self.options.by_address else [])
         if silent:
+            self.dark |= machines
             self.isolate(*nodes)
         self.freeze(*nodes)
         for host in set(nodes) & set(self.hosts + self.notaries):
@@ -180,9 +191,14 @@ class Lab(Console):
             self.stop_disk(host)
             self.unpowered.add(host)
         self.kill(*nodes)
+        if machines - self.dark:
+            self.dark |= machines
+            self.apply_cuts()
 
     def power_on(self, host):
         self.unpowered.remove(host)
+        if host in self.dark:
+            self.boot(host)
         self.remount(host)
         unsynced = self.markers[host]
         kept = unsynced.exists() and unsynced.read_text() == "kept"
@@ -216,26 +232,49 @@ class Lab(Console):
     def peak_memory_mib(self, node):
         return self.process_figure(node, "VmHWM") // 1024
 
-    # The network. Clients and commands sit on the switch, and no cut affects them.
+    # The network. Clients and commands sit on the switch, and no cut affects them. So a primary that is cut
+    # off can still talk to the clients of its address.
 
     def wire(self):
         subnet = self.options.subnet
         run("mount", "-t", "tmpfs", "none", "/run")
         ip("link set lo up")
-        ip("link add name switch up type bridge")
+        ip("link add name switch address 02:00:00:00:00:01 up type bridge")
         ip(f"address add {subnet[1]}/{subnet.prefixlen} dev switch")
-        for node, address in self.address.items():
-            ip(f"netns add {node}")
-            ip(f"link add name to-{node} up master switch type veth peer name eth0 netns {node}")
-            ip(f"-n {node} link set lo up")
-            ip(f"-n {node} link set eth0 up")
-            ip(f"-n {node} address add {address}/{subnet.prefixlen} dev eth0")
+        for node in self.address:
+            self.plug_in(node)
+
+    def plug_in(self, node):
+        address = self.address[node]
+        mac = b"\2\0" + ipaddress.ip_address(address).packed
+        ip(f"netns add {node}")
+        ip(f"link add name to-{node} up master switch type veth peer name eth0 netns {node}")
+        ip(f"-n {node} link set lo up")
+        ip(f"-n {node} link set eth0 address {mac.hex(':')} up")
+        ip(f"-n {node} address add {address}/{self.options.subnet.prefixlen} dev eth0")
+
+    def boot(self, host):
+        """Its kernel forgets its sockets, filters and routes."""
+        ip(f"link delete to-{host}")
+        ip(f"netns delete {host}")
+        self.plug_in(host)
+        if host in self.shapes:
+            self.shape(host, "replace", *self.shapes[host])
+        self.dark.remove(host)
+        self.apply_cuts()
 
     def apply_cuts(self):
         rules = "".join(f"ip saddr {self.address[a]} ip daddr {self.address[b]} drop\n" for a, b in self.cuts)
         rules += "".join(self.blocks)
-        chain = f"chain forward {{\ntype filter hook forward priority 0\n{rules}}}"
-        run("nft", "-f", "-", text=f"flush ruleset bridge\ntable bridge cuts {{\n{chain}\n}}\n")
+        if self.options.by_address:
+            rules += "".join(f"iifname to-{a} oifname to-{b} ether type != arp drop\n" for a, b in self.cuts)
+        hooks = {"forward": rules}
+        for hook, side in (("prerouting", "iifname"), ("postrouting", "oifname")):
+            hooks[hook] = "".join(f"{side} to-{host} drop\n" for host in self.dark)
+        chains = "".join(
+            f"chain {hook} {{\ntype filter hook {hook} priority 0\n{text}}}\n" for hook, text in hooks.items()
+        )
+        run("nft", "-f", "-", text=f"flush ruleset bridge\ntable bridge cuts {{\n{chains}}}\n")
 
     def cut(self, senders, receivers, both_ways=True):
         self.cuts |= {(a, b) for a in senders for b in receivers if a != b}
@@ -292,6 +331,7 @@ class Lab(Console):
         self.apply_cuts()
 
     def shape(self, node, verb, *how):
+        self.shapes = {key: each for key, each in {**self.shapes, node: how}.items() if each}
         run("tc", "qdisc", verb, "dev", f"to-{node}", "root", *how)
         run("tc", "-n", node, "qdisc", verb, "dev", "eth0", "root", *how)
 

@@ -1,11 +1,12 @@
 """Scenarios for `ccr set` and `ccr rebalance`, which must keep every connection, and finish if run again."""
 
+import contextlib
 import random
 from collections import Counter
 
 from judge import ROLES
 from operations import interrupt, timed
-from scenarios import ONE, scenario
+from scenarios import LONGER_S, ONE, answer_to, connect, scenario
 
 
 def move(hosts):
@@ -39,3 +40,27 @@ def lost_during_rebalance(lab, whom):
     lab.await_protected()
     counts = Counter(each["primary"] for each in lab.status())
     lab.mark.expect("the hosts are even", set(counts.values()) == {1}, counts)
+
+
+def serves(lab, port):
+    with contextlib.suppress(ConnectionError):
+        return bool(answer_to(connect(lab, port=port), b"where\n"))
+    return False
+
+
+@scenario(*[(whom,) for whom in ("primary", "standby", "all")])
+def lost_during_set_port(lab, whom):
+    """The clients' own port closes first, and they must stay."""
+    dice, old = random.Random(f"{lab.options.seed} {whom}"), lab.workloads["w0"]
+    for new in (9201, 9202, 9203, old):
+        if lab.addresses:
+            lab.addresses[new] = lab.addresses[old]
+        words = ["set", "w0", f"--port={new}"]
+        if interrupt(lab, dice, whom, 0.15, words).returncode:
+            lab.must(*words)
+        found = (lab.status()[0]["ports"], serves(lab, new), serves(lab, old))
+        lab.mark.expect("the ports are those that were set", found == ([new], True, False), (new, found))
+        old = new
+    lab.mark.phase("a power cut", limit=LONGER_S, moves="*")
+    lab.power_off(*lab.hosts)
+    lab.restore()

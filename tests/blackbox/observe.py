@@ -1,4 +1,4 @@
-"""The recorders: of clients, of `ccr status`, and of a machine's own stalls. Each runs until SIGTERM."""
+"""The recorders: of clients, datagrams, `ccr status`, and a machine's own stalls. Each runs until SIGTERM."""
 
 import argparse
 import asyncio
@@ -13,7 +13,7 @@ import threading
 import time
 from pathlib import Path
 
-from record import Writer
+from record import ADDRESS, Writer
 
 STALL_S = 0.05
 MOST_QUERIES = 8  # of status at once: on full cores, more would pile up and starve the cluster
@@ -66,8 +66,10 @@ async def record_clients(options, stop):
     asyncio.get_running_loop().add_signal_handler(signal.SIGUSR2, SURGE.clear)
     write = Writer(options.out / "clients.jsonl", buffering=-1)  # its file says that signals are safe
 
-    async def client(workload, port, first):
-        for gateway, address in itertools.islice(itertools.cycle(options.gateway), first, None):
+    async def client(workload, place, first):
+        own, _, port = place.rpartition(":")
+        ways = [(ADDRESS, own)] if own else options.gateway
+        for gateway, address in itertools.islice(itertools.cycle(ways), first, None):
             if stop.is_set():
                 return
             try:
@@ -82,6 +84,22 @@ async def record_clients(options, stop):
 
     await asyncio.gather(*(client(*each, n) for each in options.workload for n in range(options.clients)))
     write.file.close()
+
+
+async def record_feed(options, stop):
+    write = Writer(options.out / "feed.jsonl", buffering=-1)
+
+    def receive(workload, receiver):
+        data, (sender, _) = receiver.recvfrom(1 << 16)
+        write("datagram", workload=workload, sender=sender, text=data.decode(errors="replace"))
+
+    for workload, port in options.workload:
+        receiver = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+        receiver.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 22)
+        receiver.bind((options.bind, int(port)))
+        asyncio.get_running_loop().add_reader(receiver, receive, workload, receiver)
+    await stop.wait()
+    write.file.flush()
 
 
 async def record_status(options, stop):
@@ -135,8 +153,8 @@ async def main():
     parser.add_argument("--out", type=Path, required=True, help="the record's folder")
     recorders = parser.add_subparsers(required=True)
     clients = recorders.add_parser("clients")
-    clients.add_argument("--gateway", type=pair, nargs="+", required=True, metavar="NAME=ADDRESS")
-    clients.add_argument("--workload", type=pair, nargs="+", required=True, metavar="NAME=PORT")
+    clients.add_argument("--gateway", type=pair, nargs="+", default=[], metavar="NAME=ADDRESS")
+    clients.add_argument("--workload", type=pair, nargs="+", required=True, metavar="NAME=[ADDRESS:]PORT")
     clients.add_argument("--clients", type=int, default=4, help="connections to each workload")
     clients.add_argument("--rate", type=float, default=250, help="requests a second on each")
     clients.add_argument("--noise", type=int, default=512, help="random bytes that each request writes")
@@ -144,6 +162,10 @@ async def main():
     clients.add_argument("--idle-rate", type=float, default=4, help="that, on each connection")
     clients.add_argument("--drain", type=float, default=10, help="seconds to wait for the last replies")
     clients.set_defaults(run=record_clients)
+    feed = recorders.add_parser("feed")
+    feed.add_argument("--bind", required=True, metavar="ADDRESS")
+    feed.add_argument("--workload", type=pair, nargs="+", required=True, metavar="NAME=PORT")
+    feed.set_defaults(run=record_feed)
     status = recorders.add_parser("status", description="Set CCR_ETCD and CCR_SECRET_FILE.")
     status.add_argument("--ccr", required=True)
     status.add_argument("--every", type=float, default=0.15, help="seconds")

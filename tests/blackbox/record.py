@@ -1,6 +1,7 @@
 """A record is a folder of files of JSON lines, each line stamped with Unix time in `t`.
 
 clients.jsonl        each connection's `open`, `sent`, `got` and `closed`
+feed.jsonl           each datagram that a guest published, if any did
 status.jsonl         each `ccr status`: when it was `asked`, and its `workloads`
 marks.jsonl          what the scenario did, what the promises allow meanwhile, and what it expected
 machine-NAME.jsonl   a machine's own stalls
@@ -12,6 +13,7 @@ import time
 from pathlib import Path
 
 ETCD = ["e1", "e2", "e3"]  # what marks call its members
+ADDRESS = "address"  # stands for the gateway of a connection that needs none
 
 
 class Writer:
@@ -29,14 +31,16 @@ def read(path):
 
 
 def load(folder):
-    return {name: read(Path(folder) / f"{name}.jsonl") for name in ("clients", "status", "marks")}
+    lines = {name: read(Path(folder) / f"{name}.jsonl") for name in ("clients", "status", "marks")}
+    return lines | {"feed": read(path) for path in Path(folder).glob("feed.jsonl")}
 
 
 class Marks(Writer):
     def phase(self, what, limit=1.0, moves=(), drops=(), slow="*"):
         """Until the next phase, a reply may take `limit` seconds through the gateways in `slow`, and one
         second through others. Only the primaries on the hosts in `moves` may change term, and only the
-        gateways in `drops` may close connections. "*" stands for all."""
+        gateways in `drops` may close connections. "*" stands for all, but only `resets` excuses an
+        address."""
         self("phase", what=what, limit=limit, moves=list(moves), drops=list(drops), slow=list(slow))
 
     def demand(self, silence=None, kept=False, prompt=(), lagging=()):
@@ -44,6 +48,13 @@ class Marks(Writer):
         replica is `kept`, and the workloads in `prompt` answer within a second. Only the clocks of those
         in `lagging` may be behind."""
         self("demand", silence=silence, kept=kept, prompt=list(prompt), lagging=list(lagging))
+
+    @contextlib.contextmanager
+    def resets(self):
+        """The connections that an address has by the end of this may be reset, from its start on."""
+        since = time.time()
+        yield
+        self("resets", since=since)
 
     def fair_shares(self):
         """Adds to the current phase, in which all workloads come to share one link: none is starved."""

@@ -13,7 +13,7 @@ from judge import ROLES
 from lab import ETCD, GATEWAYS, HOST_PORT, Lab
 
 Scenario = namedtuple(
-    "Scenario", "play hosts placements noise released idle uplink instrumented ahead manner"
+    "Scenario", "play hosts placements noise released idle uplink instrumented ahead manner flags"
 )
 SCENARIOS = {}
 
@@ -36,10 +36,12 @@ def scenario(
     instrumented=False,
     ahead=(),
     manner="first",
+    flags=(),
 ):
     """`uplink` is given to h2, which is the standby in `ONE`. `ahead` has hosts' head starts in seconds.
-    `manner` is the guest's argument. `released` names the option whose release the cluster starts with."""
-    settings = (hosts, placements, noise, released, idle, uplink, instrumented, dict(ahead), manner)
+    `manner` is the guest's argument. `released` names the option whose release the cluster starts with.
+    `flags` has further ones for each host."""
+    settings = (hosts, placements, noise, released, idle, uplink, instrumented, dict(ahead), manner, flags)
 
     def register(play):
         for case in cases or [()]:
@@ -527,7 +529,10 @@ def killed_during_switchover(lab, role):
 
 
 def connect(lab, node="g1", port=None):
-    return socket.create_connection((lab.address[node], port or lab.workloads["w0"]), timeout=lab.patience)
+    """A workload's address, if it has one, takes the place of any gateway."""
+    port = port or lab.workloads["w0"]
+    address = str(lab.addresses[port].ip) if node in GATEWAYS and port in lab.addresses else lab.address[node]
+    return socket.create_connection((address, port), timeout=lab.patience)
 
 
 def answer_to(connection, request):

@@ -3,7 +3,11 @@
 // Each turn notes the chain's end in a file, and the next turn reads that back. A child hashes the blocks
 // into another file, slowly and again and again, and must see them as they were at its fork.
 // "saves" is answered by RIGHT KILLED WRONG: how the children ended. WRONG also counts wrong notes.
+// After "journal", each step's reply is also appended to the file of that name.
+// "given" is answered by the size of the file of that name, and by how many of its bytes equal its first, and
+// that byte.
 #define ccr_send queue_reply
+#define ccr_publish send_datagram
 #define ccr_store copy_bytes
 #define ccr_now_ns read_clock
 #define ccr_set_timer set_timer
@@ -12,6 +16,7 @@
 #define ccr_on_open on_open
 #define ccr_on_data on_data
 #define ccr_on_close on_close
+#include <arpa/inet.h>
 #include <fcntl.h>
 #include <netinet/in.h>
 #include <pthread.h>
@@ -27,10 +32,20 @@ enum { kPort = 9000, kStackBytes = 256 << 10, kBlocksBetweenNaps = 64, kNapUs = 
 
 static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
 static _Thread_local FILE* replies;
-static int notes;
+static int notes, journal;
 static _Atomic int right, killed, wrong;
 
 void queue_reply(ccr_conn conn, const void* data, size_t size) { fwrite(data, 1, size, replies); }
+
+#ifdef FEED
+void send_datagram(const char* unused, const void* data, size_t size) {
+  static int sender;
+  if (sender == 0) sender = socket(AF_INET, SOCK_DGRAM, 0);
+  const struct sockaddr_in to = {
+      .sin_family = AF_INET, .sin_port = htons(kPort), .sin_addr = {inet_addr(FEED)}};
+  sendto(sender, data, size, 0, (const void*)&to, sizeof to);
+}
+#endif
 
 void copy_bytes(void* to, const void* from, size_t size) { memmove(to, from, size); }
 
@@ -53,15 +68,37 @@ static void end_turn(void) {
   pthread_mutex_unlock(&lock);
 }
 
+static void describe_given(void) {
+  FILE* file = fopen("given", "r");
+  const int first = file == NULL ? EOF : getc(file);
+  size_t size = 0;
+  size_t equal = 0;
+  for (int byte = first; byte != EOF; byte = getc_unlocked(file), ++size) equal += byte == first;
+  if (file != NULL) fclose(file);
+  fprintf(replies, "%zu %zu %d\n", size, equal, first);
+}
+
+static void add_to_journal(char* const* output, const size_t* size) {
+  if (journal == 0 || fflush(replies) != 0) return;
+  if (write(journal, *output, *size) != (ssize_t)*size) ++wrong;
+}
+
 static void answer(int client, const char* input, size_t size) {
   char* output = NULL;
   size_t output_size = 0;
   replies = open_memstream(&output, &output_size);
   if (size == 6 && memcmp(input, "saves\n", 6) == 0) {
     fprintf(replies, "%d %d %d\n", right, killed, wrong);
+  } else if (size == 6 && memcmp(input, "given\n", 6) == 0) {
+    describe_given();
+  } else if (size == 8 && memcmp(input, "journal\n", 8) == 0) {
+    journal = open("journal", O_WRONLY | O_CREAT | O_APPEND, 0600);
+    fputs("done\n", replies);
   } else {
     begin_turn();
+    const uint64_t before = serial;
     on_data((ccr_conn)client, input, size);
+    if (serial != before) add_to_journal(&output, &output_size);
     end_turn();
   }
   fclose(replies);
