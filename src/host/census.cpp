@@ -14,6 +14,7 @@ Census::Answer describe(Copy& copy) {
   if (copy.node() != nullptr) answer.role = copy.node()->self().role;
   if (copy.node() != nullptr && copy.store() && copy.node()->record().names(copy.node()->self().id))
     answer.full_load_bytes = copy.store()->full_load_bytes(!copy.node()->record().archives.empty());
+  if (copy.primary() != nullptr) answer.resident_bytes = copy.image()->resident_bytes();
   const protocol::Replica* replica = copy.node() != nullptr ? copy.node()->replica() : nullptr;
   answer.filling = replica != nullptr && !replica->is_filled() && !replica->is_broken();
   if (Result<control::CopyReport> report = copy.report()) answer.report = std::move(*report);
@@ -76,6 +77,16 @@ std::vector<Census::Row> Census::take(const Filter& needs_news) {
     }
   }
   return rows;
+}
+
+uint64_t Census::resident_bytes(protocol::CopyId primary) {
+  const std::lock_guard lock(mutex_);
+  const auto found = questions_.find(primary);
+  if (found == questions_.end()) return 0;
+  const Question& question = found->second;
+  const bool has_answered = question.answer.wait_for(0s) == std::future_status::ready;
+  const SharedAnswer last = has_answered ? value_of(question.answer) : nullptr;
+  return (last ? last : question.previous)->resident_bytes;
 }
 
 uint64_t Census::disk_shortfall(const std::vector<Row>& rows, uint64_t free_bytes) {

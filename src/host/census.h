@@ -13,6 +13,7 @@ class Census {
     bool filling = false;
     uint64_t disk_bytes = 0;
     uint64_t full_load_bytes = 0;               // of disk, that a witness of the record should have
+    uint64_t resident_bytes = 0;                // of a primary's image
     std::optional<control::CopyReport> report;  // none while its guest starts
     Time given{};
     std::weak_ptr<void> rest{};  // that it was given in
@@ -29,6 +30,7 @@ class Census {
   // The copies that `needs_news` picks are asked now. For the others, a recent answer will do.
   using Filter = std::function<bool(const CopyRef&)>;
   std::vector<Row> take(const Filter& needs_news);
+  uint64_t resident_bytes(protocol::CopyId primary);  // by its last answer; it does not block
   // By which a disk with so much free is too small for those witnesses at full load.
   static uint64_t disk_shortfall(const std::vector<Row>& rows, uint64_t free_bytes);
 

@@ -236,6 +236,7 @@ control::HostReport Requests::checked_survey(std::optional<protocol::WorkloadId>
     copy.primary->reason = is_standbys ? describe(*standby, protocol::Readiness::kNoEtcd)
                                        : std::string(protocol::kPrimaryLacksEtcdReason);
   }
+  witness_room_.check(report.copies, asked + kReportLimit);
   return report;
 }
 

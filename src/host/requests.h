@@ -6,6 +6,7 @@
 #include "host/running_program.h"
 #include "host/standby_checks.h"
 #include "host/upgrade.h"
+#include "host/witness_room.h"
 
 namespace ccr::host {
 
@@ -51,7 +52,8 @@ class Requests final : public control::Handler {
   Result<> hand_primary_on(protocol::WorkloadId workload) { return switchover(workload, false); }
 
   control::HostReport survey(std::optional<protocol::WorkloadId> only = {});
-  // For others to read: it says `protected` only once both hosts have been found to reach etcd.
+  // For others to read: it says `protected` only once both hosts have been found to reach etcd, and others
+  // to have room for new witnesses.
   control::HostReport checked_survey(std::optional<protocol::WorkloadId> only = {});
   // These three wake no copy that has answered lately, except those of that workload.
   std::vector<std::shared_ptr<const control::CopyReport>> reports();
@@ -70,6 +72,7 @@ class Requests final : public control::Handler {
   Copies& copies_;
   Census census_{copies_};
   StandbyChecks standby_checks_{services_.notaries.links()};
+  WitnessRoom witness_room_{services_, census_};
   const directory::HostInfo identity_;
   std::mutex turn_mutex_;  // from counting resyncs until the next one counts
   std::mutex mutex_;

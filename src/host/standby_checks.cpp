@@ -7,7 +7,6 @@ constexpr Duration kAskAgainAfter = 100ms;
 constexpr Duration kHoldsFor = 700ms;  // the test may have begun 250 ms before it was asked for
 constexpr Duration kPatience = 500ms;  // outlasts an election
 constexpr Duration kLeastPatience = 150ms;
-constexpr Duration kReportLimit = 650ms;  // `ccr status` waits 750 ms
 
 }  // namespace
 

@@ -9,6 +9,8 @@
 
 namespace ccr::host {
 
+inline constexpr Duration kReportLimit = 650ms;  // `ccr status` waits 750 ms
+
 class StandbyChecks {
  public:
   explicit StandbyChecks(notary::Links& links) : links_(links) {}

@@ -107,9 +107,9 @@ def etcd_goes_back_unaided(lab, fate):
     come_back(lab)
 
 
-def make_it_lag(lab, role):
+def make_it_lag(lab, role, hosts=None):
     """Returns the primary's host and the laggard's, which only that one cannot reach."""
-    hosts = lab.settle()
+    hosts = hosts or lab.settle()
     primary, laggard = hosts[0], hosts[ROLES.index(role)]
     lab.mark.phase(f"the {role} is cut from the primary")
     lab.cut([primary], [laggard])

@@ -17,13 +17,17 @@ def scenario(lab, trigger):
     lab.kill("host2")
     lab.start("host2", after=("--disk", "1MiB"))
     disk_lib.churn(kv := Kv(), 120, keys=480)
-    assert lab.protected(), disk_lib.describe(lab)
+
+    def has_two_witnesses():
+        return lab.status()["reason"].endswith("a third disk has room")
+
+    assert until(has_two_witnesses, 20), disk_lib.describe(lab)
     lab.signal("host3", signal.SIGSTOP)
     assert until(lambda: "host3" not in lab.status()["witnesses"], 20)
     while "host3" in lab.status()["lagging"]:
         disk_lib.churn(kv, 10, pace=0)
     lab.signal("host3", signal.SIGCONT)
-    return not lab.protected(seconds=40) and f"40 s after its host came back: {disk_lib.describe(lab)}"
+    return not until(has_two_witnesses, 40) and f"40 s after its host came back: {disk_lib.describe(lab)}"
 
 
 main(scenario)

@@ -13,6 +13,7 @@ from fix_lib import credentials
 from lab import BIN, say, sh, until
 from release_lib import port
 from users import PORTS, Record, serial
+from verdict import is_replicated
 
 SHUT_DOWN, WITHOUT_FLUSHING, FREEZE, THAW = 0x8004587D, 2, 0xC0045877, 0xC0045878
 
@@ -83,7 +84,7 @@ class Site:
         keys = "state", "reason", "primary", "standby", "witness", "witnesses", "awaited", "notaries"
         self.rows = {name: {key: row.get(key) for key in keys} for name, row in rows.items()}
         self.record("status", began=began, away=list(away), rows=self.rows)
-        return all(row["state"] == "protected" for row in self.rows.values())
+        return all(is_replicated(row) for row in self.rows.values())
 
     def settle(self):
         """Waits for `protected`, with a plain `recover` for what stays down."""

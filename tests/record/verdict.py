@@ -13,6 +13,11 @@ QUANTITY, ORIGINAL, POSS_DUP, PRICE, SIDE, SYMBOL, TIME_IN_FORCE = "38", "41", "
 POSS_RESEND, EXEC_TYPE = "97", "150"
 
 
+def is_replicated(row):
+    """It is protected, or would be but for room for a new witness, as with `--tight`."""
+    return row["state"] == "protected" or row["reason"].endswith("a third disk has room")
+
+
 class Book:
     """Price and time, as docs/matcher.md has it. `fills` has each order's (quantity, price) pairs."""
 
@@ -168,7 +173,7 @@ class Verdict:
     def check_status(self):
         for status in self.of["status"]:
             for row in status["rows"].values():
-                if row["state"] != "protected":
+                if not is_replicated(row):
                     self.expect("status gives a reason", row["reason"], status["at"], row)
                     continue
                 hosts = {row["primary"], row["standby"], *row["witnesses"]}

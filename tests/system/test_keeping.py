@@ -11,7 +11,7 @@ from contextlib import suppress
 
 import pytest
 from fault_run.damage import flip
-from fault_run.trial import PRIMARY, STANDBY, WITNESS
+from fault_run.trial import NO_THIRD_DISK, PRIMARY, STANDBY, WITNESS
 from harness.control import ROLES, Workload, unprotected
 from harness.processes import Process, program, run
 from harness.scope import Failure, wait_for
@@ -75,7 +75,7 @@ class Counter:
 
     def wait_until_on_two_disks(self):
         """In a cluster that has no third, so that one host's death would hold replies."""
-        return self.wait_for("its copies", lambda row: row["reason"].endswith("a third disk has room"))
+        return self.wait_for("its copies", lambda row: row["reason"].endswith(NO_THIRD_DISK))
 
     def wait_until_dismissed(self, notary):
         self.count()  # which gives it a note to write

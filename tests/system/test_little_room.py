@@ -2,6 +2,7 @@
 
 import os
 import re
+import shutil
 import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -82,6 +83,22 @@ def test_an_absent_archiver_is_named_when_it_holds_replies_and_gets_no_gap(start
     assert_no_write_failed(cluster)
 
 
+def test_it_is_protected_only_while_a_new_witness_would_fit(start_cluster):
+    """Bug 6306. The standby's disk always has room for a short stopgap log."""
+    cluster = start_cluster(hosts=4, disks=True, disk_size="300M")
+    store = Counter(cluster)
+    overwrite(store, 40, keys=160)
+    ballasts = {host: cluster.disks[host].folder / "ballast" for host in (STANDBY, "host3")}
+    for ballast in ballasts.values():
+        run(["fallocate", "-l", shutil.disk_usage(ballast.parent).free - (40 << 20), ballast])
+    assert "would soon wait for a new witness" in store.wait_until_on_two_disks()["reason"]
+    ballasts["host3"].unlink()
+    store.wait_until_protected()
+    cluster.kill(WITNESS)
+    overwrite(store, 80, keys=160)
+    store.count()
+
+
 def test_an_old_copy_does_not_keep_its_successor_out(start_cluster):
     flags = {PRIMARY: ["--memory=72MiB"], STANDBY: ["--disk=1MiB"], WITNESS: ["--disk=24MiB"]}
     cluster = start_cluster(hosts=3, flags=flags)  # the primary can keep little for a laggard
@@ -96,6 +113,6 @@ def test_an_old_copy_does_not_keep_its_successor_out(start_cluster):
 
     wait_for("it to be dropped", is_dropped, PATIENCE)
     cluster.repair()
-    store.wait_until_protected()
+    store.wait_until_on_two_disks()
     wait_for("the old copy to go", lambda: not store.folder.exists(), PATIENCE)
     store.count()

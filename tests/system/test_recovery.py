@@ -164,7 +164,7 @@ def test_the_right_disk_is_kept_if_it_turns_up_after_force_took_its_snapshot(sta
     force(cluster)
     store.told -= 20
     store.count()
-    assert WITNESS in store.wait_until_protected()["witnesses"]
+    assert WITNESS in store.wait_until_on_two_disks()["witnesses"]
 
     cluster.cut_power(*cluster.hosts)
     cluster.processes[WITNESS].kill()

@@ -46,6 +46,7 @@ def lose_the_primarys_disk(store):
 @pytest.mark.parametrize("first,last", [(WITNESS, PRIMARY), (PRIMARY, WITNESS)])
 def test_the_disk_of_the_last_witness_comes_back_empty(start_trial, finish, first, last):
     trial = start_trial(disks=True, hosts=3, flags={STANDBY: ["--disk=1MiB"]})  # it takes no witness
+    trial.has_two_disks = True
     cluster = trial.cluster
     cluster.cut_power(first)
     trial.serve_for(0.2)
@@ -223,7 +224,7 @@ def test_a_log_that_a_forced_recovery_missed_is_kept_and_named(start_cluster):
         path.parent.mkdir(exist_ok=True)
         path.write_bytes(contents)
     cluster.repair()
-    store.wait_until_protected()
+    store.wait_until_on_two_disks()
     store.wait_for("the log to be named", lambda row: str(min(logs)) in str(row["unusable"]))
     assert all(path.read_bytes() == contents for path, contents in logs.items())
     for path in logs:

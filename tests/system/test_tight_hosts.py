@@ -49,7 +49,8 @@ def test_a_standby_leaves_the_only_host_with_room_for_the_far_witness(start_clus
     cluster = start_cluster(hosts=4, flags={"host3": ["--disk=1MiB"]})
     store = Counter(cluster)
     cluster.kill(WITNESS)
-    row = store.wait_until_protected(without=WITNESS)
+    store.wait_for("the witness's loss", lambda row: WITNESS not in row["witnesses"])
+    row = store.wait_until_on_two_disks()
     assert (row["standby"], row["witness"]) == ("host3", STANDBY)
     store.count()
 

@@ -16,6 +16,7 @@ from harness.usage import read_usage
 
 PRIMARY, STANDBY, WITNESS = "host0", "host1", "host2"  # of both workloads, at first
 PROMISED_PAUSE = 1
+NO_THIRD_DISK = "a third disk has room"
 CHAIN_PORT = 9000
 MATCHER_PORT = 9001
 ADDRESSES = {"chain": Segment.address(0), "matcher": Segment.address(1)}  # if the cluster has a segment
@@ -36,6 +37,7 @@ class Trial:
 
     def __init__(self, cluster, rate, chain_options=None, gateways_fail=False):
         self.cluster = cluster
+        self.has_two_disks = False  # it is then at best protected but for room
         self.record = Record(outages=cluster.outages)
         self.addresses = [cluster.address(name) for name in cluster.gateways]
         matcher_addresses = self.addresses
@@ -79,7 +81,9 @@ class Trial:
         def look():
             status = self.cluster.status()
             hosts = {row[role] for row in status.values() for role in ROLES}
-            return None if unprotected(status) or hosts & set(without) else status
+            on_two = all(row["reason"].endswith(NO_THIRD_DISK) for row in status.values())
+            is_settled = on_two if self.has_two_disks else not unprotected(status)
+            return status if is_settled and not hosts & set(without) else None
 
         return self._wait("protection", look)
 
