@@ -1,7 +1,8 @@
 // What earlier versions wrote to etcd must stay readable. etcd-v1 is what `etcdctl get --prefix /ccr/`
 // printed after a failover, a guest crash, a drain and a delete. etcd-v1-additions has the fields and keys
 // that are new in 0.4.0, but for that of etcd-v1-recoveries. etcd-v2 is a cluster with notaries, after a
-// forced recovery and while a witness lags. Never edit a sample: a new format gets a new one.
+// forced recovery and while a witness lags. etcd-v3 is one of three racks, in which `app` has an address,
+// publishes, and survives a rack. Never edit a sample: a new format gets a new one.
 #include <gtest/gtest.h>
 
 #include <atomic>
@@ -83,6 +84,27 @@ TEST_F(EtcdSample, ARecordWithNotariesOpensWholeAndCanBeSwapped) {
   EXPECT_EQ(must(directory_.swap(book.record, book.revision)).revision, book.revision);
   EXPECT_EQ(must(directory_.swap(next_version(book.record), book.revision)).record,
             next_version(book.record));
+}
+
+TEST_F(EtcdSample, RecordsWithRacksAndAnAddressOpenWholeAndCanBeSwapped) {
+  load("etcd-v3");
+  std::vector<protocol::Record> records;
+  for (const protocol::Lookup& listed : must(directory_.list())) {
+    records.push_back(listed.record);
+    const protocol::Record next = next_version(listed.record);
+    EXPECT_EQ(must(directory_.swap(next, listed.revision)).record, next);
+  }
+  expect_whole(keys::kWorkloads, records);
+  expect_whole(keys::kRackRecords, records);
+  expect_whole(keys::kHosts, must(directory_.hosts()));
+  expect_whole(keys::kGateways, must(directory_.gateways()));
+  const protocol::Spec& app = records.at(0).spec;
+  EXPECT_TRUE(app.survives_rack && !app.publications.empty());
+  EXPECT_TRUE(error_of(directory_.check_unclaimed({.address = "10.92.1.1/24"})).ends_with("workload app"));
+
+  for (const protocol::Record& record : records) must(directory_.remove(record.spec));
+  const Json copies = directory::txn::get_prefix(keys::kRackRecords);
+  EXPECT_TRUE(must(directory_.etcd().read({copies})).ranges.at(0).entries.empty());
 }
 
 TEST_F(EtcdSample, TheAdditionsOpenWhole) {
