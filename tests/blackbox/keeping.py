@@ -11,7 +11,7 @@ from time import sleep
 
 from judge import ROLES
 from lab import ETCD, GATEWAYS
-from scenarios import LONGER_S, OUTLAST_S, WAYS, come_back, connect, scenario
+from scenarios import LONGER_S, OUTLAST_S, WAYS, answer_to, come_back, connect, scenario
 
 KEPT_S = 7  # outlasts several tries at a restore
 SCRUB_S = 20  # "within seconds", for a small copy
@@ -163,6 +163,30 @@ def create_is_interrupted(lab):
     lab.ccr("delete", "new", "--yes")
 
 
+def expect_no_replies_on_one_disk(lab):
+    lab.await_no_disk()
+    lab.mark.phase("one disk works", limit=3 * LONGER_S)
+    lab.mark("no replies")
+
+
+@scenario(hosts=3, noise=4096)
+def second_disk_returns(lab):
+    """The last witness's disk stays stalled, so the two others must take its place."""
+    primary, standby, witness = lab.await_protected()
+    lab.mark.phase("witness without power")
+    lab.power_off(witness)
+    sleep(OUTLAST_S)
+    lab.mark.phase("the primary's disk stalled", limit=LONGER_S)
+    with lab.stalled_disk(primary):
+        expect_no_replies_on_one_disk(lab)
+        sleep(3)
+        lab.mark.phase("the witness returns", limit=LONGER_S, moves=[primary])
+        lab.restore()
+        lab.await_report("the standby's disk is used", lambda one: {*one["witnesses"]} == {standby, witness})
+        answer_to(connect(lab), b"where\n")
+        sleep(OUTLAST_S)
+
+
 @scenario(("full",), ("stalled",), hosts=3, noise=4096)
 def disks_fail_one_by_one(lab, way):
     """Replies move from disk to disk until there is none, and then the power goes."""
@@ -174,7 +198,10 @@ def disks_fail_one_by_one(lab, way):
     with contextlib.ExitStack() as stack:
         lab.mark.phase(f"the primary's disk {way}", limit=LONGER_S)
         stack.enter_context(fault(primary))
-        lab.await_report("the standby's disk is used", lambda report: report["witness"] == standby)
+        if way == "full":
+            lab.await_report("the standby's disk is used", lambda report: report["witness"] == standby)
+        else:
+            expect_no_replies_on_one_disk(lab)
         sleep(OUTLAST_S)
         lab.mark.phase(f"the standby's disk {way} too", limit=3 * LONGER_S, moves="*")
         stack.enter_context(fault(standby))
