@@ -164,7 +164,8 @@ Each entry records one decision: the problem, the options with their measurement
 - [simulator](simulator.md): The simulator, and the bugs that it found
 - [fault-runs](fault-runs.md): Faults on real processes
 - [independent-check](independent-check.md): The black-box check of the promises
-- [promises-of-0.5](promises-of-0.5.md): Each promise of this version, and what checks it
+- [release-check-of-0.6](release-check-of-0.6.md): Stored formats, the rolling upgrade and the package, tried independently
+- [promises-of-0.5](promises-of-0.5.md): Each promise of 0.5.0, and what checks it
 - [faults-at-the-features](faults-at-the-features.md): Independent faults at upgrades, backups, the archive, `fork` and `set`, and which parser has which fuzzer
 - [reading-the-core](reading-the-core.md): An independent reading of the core
 - [test-review](test-review.md): Reviews of changed tests, and of the fault handler

@@ -35,7 +35,7 @@ None of these has been shown to lose a reply or to give a wrong one. Each goes o
 
 ## Found by reading
 
-- `ccr cp --follow` and `ccr archive` end if they start during an outage, so their service must restart them.
+- `ccr cp --follow` ends if it starts during an outage, so its service must restart it.
 - `create --from` an archive decodes every reply, to skip the connections' changes (bug 2701). That has not been timed.
 - A restored primary keeps up to 8 MiB of log until its first release, which is not booked against `--memory`.
 - A workload that was created beside 0.5.0 never gets [split lines](split-lines.md), short of a backup and `create --from`.
@@ -59,7 +59,6 @@ None of these has been shown to lose a reply or to give a wrong one. Each goes o
 - Two modules' hidden copies of a C++ inline variable may still merge, in silence, if one is in a library for LTO whose `.so` is stripped. So may hidden inline functions of one name, and weak C++ functions under LTO or `-ffunction-sections`. In a guest `--wrap` also catches libc's own calls, and a library's `-Wl,-init` is lost.
 - CMake's `INTERPROCEDURAL_OPTIMIZATION` fails to build a static library, since CMake takes `ccr-` for a toolchain's prefix. Setting `CMAKE_CXX_COMPILER_AR` and `CMAKE_CXX_COMPILER_RANLIB` gets round it.
 - `-Wl,--exclude-libs,libstdc++.a` leaves a program without a guest.
-- `archive --all` repeats the check of a store's overlapping writes every 30 s after a refusal, so a store that fails it only sometimes will pass in the end.
 - A `create` while the only other disk is away waits until it is back, but blames "no host has room for a witness", and `doctor` calls the cluster one of a single disk.
 - A host listens before it lists itself. If a witness's folder was moved to the other witness's disk, and its host cannot reach etcd, the primary counts two disks until it is listed.
 - A retired host stays in `known-hosts` for good, so an archiver that lacks log waits for it too, until `--accept-gap` or half a log limit.

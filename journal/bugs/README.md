@@ -589,7 +589,11 @@ Each of these has a page, which says how far it is fixed:
 - [6303](bug-6303-datagrams-after-the-lease.md): datagrams could leave after the lease
 - [6304](bug-6304-cp-overwrote-a-followed-journal.md): `ccr cp` overwrote a journal that was being followed
 - [6305](bug-6305-a-spinner-for-each-client.md): each new spinning thread stopped all clients for a second
-- [6306](bug-6306-protected-without-room-for-a-witness.md): `protected` stands though no host has room for a new witness (open)
+- [6306](bug-6306-protected-without-room-for-a-witness.md): `protected` stood though no host had room for a new witness
 - [6307](bug-6307-crash-behind-a-busy-spinner.md): a crash behind a busy spinner halts the workload (open)
 - [6401](bug-6401-long-requests-waited-for-seconds.md): a long request to a server with a `main` waited for seconds
-- [6601](bug-6601-a-fill-ahead-of-its-log.md): a fill that is ahead of its log can take another history (open)
+- [6601](bug-6601-a-fill-ahead-of-its-log.md): a fill that was ahead of its log could take another history
+- [7101](bug-7101-rehearsal-cuts-what-a-witness-keeps.md): a rehearsal could plan a cut that the witness then refused
+- [7102](bug-7102-store-passes-its-check-by-luck.md): a store that was caught out passed a later check by luck
+- [7501](bug-7501-archiver-exits-in-a-power-cut.md): an archiver that starts in a power cut exits
+- [7502](bug-7502-protected-while-the-guest-waits.md): an address was `protected` while its guest still waited after an outage
