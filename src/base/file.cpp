@@ -26,6 +26,17 @@ Result<> make_directory(const Path& path, mode_t mode) {
   return sync_directory(parent);
 }
 
+Result<Bytes> read_to_end(int fd, const Path& path, size_t max_size) {
+  Bytes bytes;
+  for (uint8_t piece[4096]; bytes.size() <= max_size;) {
+    const ssize_t count = ::read(fd, piece, sizeof piece);
+    if (count < 0) return fail_errno("cannot read {}", path.string());
+    if (count == 0) return bytes;
+    bytes.insert(bytes.end(), piece, piece + count);
+  }
+  return fail("{} has more than the limit of {} bytes", path.string(), max_size);
+}
+
 }  // namespace
 
 Result<Fd> open_file(const Path& path, int flags, mode_t mode) {
@@ -63,6 +74,7 @@ Result<Bytes> read_file(const Path& path, size_t max_size) {
   if (static_cast<size_t>(status.st_size) > max_size) {
     return fail("{} has {} bytes, and the limit is {}", path.string(), status.st_size, max_size);
   }
+  if (status.st_size == 0) return read_to_end(fd.get(), path, max_size);  // as those in /proc say
   Bytes bytes(status.st_size);
   if (const Result<> read = read_at(fd.get(), bytes, 0); !read)
     return tl::unexpected(

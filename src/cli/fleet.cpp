@@ -57,16 +57,18 @@ void plan_change(const protocol::Spec& running, const std::string& files_hash, c
                  Upgrades upgrades, bool may_restart, FleetPlan& plan) {
   std::set<std::string> changed = differences(running, wanted.spec);
   const std::string wanted_hash = wanted.users_files_hash();
+  const bool has_main = wanted.spec.streams == protocol::StreamKind::kPaced;
+  const char* const inputs = has_main ? "file or env" : "file";  // one hash covers both
   if (wanted_hash != files_hash || (!wanted_hash.empty() && upgrades == Upgrades::kAlsoAllWithFiles)) {
     if (files_hash.empty() && upgrades != Upgrades::kAlsoAllWithFiles && !wanted.can_save() &&
-        !(may_restart && wanted.spec.streams == protocol::StreamKind::kPaced)) {
+        !(may_restart && has_main)) {
       plan.uncompared.push_back(running.name);
     } else {
-      changed.emplace("file");
+      changed.emplace(inputs);
     }
   }
   const bool is_outdated =
-      changed.contains("program") || changed.contains("args") || changed.contains("file");
+      changed.contains("program") || changed.contains("args") || changed.contains(inputs);
   // An upgrade takes the features from its host anew.
   const bool is_upgraded = is_outdated && upgrades != Upgrades::kNone;
   if ((wanted.waived_features & (is_upgraded ? UINT64_MAX : running.cpu_features)) != 0)
@@ -78,7 +80,7 @@ void plan_change(const protocol::Spec& running, const std::string& files_hash, c
   }
   if (is_outdated) {
     plan.outdated.push_back(wanted);
-    for (const char* name : {"program", "args", "file", "memory", "connect"}) changed.erase(name);
+    for (const char* name : {"program", "args", inputs, "memory", "connect"}) changed.erase(name);
   }
   if (changed.empty()) return;
   plan.changes.push_back({wanted.spec, std::move(changed), wanted.waived_features});

@@ -31,6 +31,11 @@ int exit_code_of(const std::function<int()>& work) {
   return WIFEXITED(status) ? WEXITSTATUS(status) : -1;
 }
 
+TEST(ReadFile, ReadsOneThatClaimsToBeEmpty) {
+  EXPECT_THAT(as_text(read_file("/proc/version", kKiB).value()), ::testing::StartsWith("Linux"));
+  EXPECT_FALSE(read_file("/proc/version", 5));
+}
+
 // The setting belongs to a pid namespace, so the test makes one of its own.
 TEST(ProgramInMemory, IsExecutableWhereThatIsNotTheDefault) {
   constexpr int kCannotTry = 77;

@@ -157,6 +157,7 @@ def test_apply_restarts_a_fleet_and_stops_at_a_failure(scope, cluster, binaries,
     apply(0, 'TZ = "Asia/Tokyo"')
     assert zones() == ["+0900"] * 2
     assert "2 unchanged" in apply(0, 'TZ = "Asia/Tokyo"', "--upgrade", "--restart")
+    assert "a differs from the file in: file or env" in apply(1, "")
     assert "needs --restart" in apply(1, "", "--upgrade")
     said = apply(1, 'FEED = "nowhere"', "--upgrade", "--restart")
     assert "a was not upgraded" in said and "b was not" not in said
