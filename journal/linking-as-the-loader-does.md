@@ -43,14 +43,45 @@ It costs a third link. With Debian's archives on a busy machine, a link with SQL
 - **`--cref` does not name the winner.** It lists every definer first, in no useful order. The map's sections do.
 - **A dynamic program has parts of libc.** It has a copy of `environ` under two names, only one of which is relocated, and `atexit` from `libc_nonshared.a`. The first check refused five of Debian's fourteen servers for those, and none of our small cases.
 - **The order of the arguments is not the loader's.** With `-levent_extra -levent_core -levent`, the linker leaves `libevent_core` to be loaded last.
-- **`objcopy` exits with 0 on Clang's archives for LTO,** and changes nothing. Those are now always linked whole, so that a shared name is a clash. Thin ones, which Meson makes, are copied into ordinary ones first.
-- **Counting all inline code of one name as the same.** A function's is, but its `static` variable is state. With `-fvisibility=hidden` in the program, or in a library with a thin or LTO archive, a static link merged counters that the loader keeps apart: 123 for 112. The libraries' copies now get another name. An LTO archive's cannot, and are refused.
+- **`objcopy` exits with 0 on Clang's archives for LTO,** and changes nothing. Those were then always linked whole, so that a shared name is a clash. Thin ones, which Meson makes, are copied into ordinary ones first.
+- **Counting all inline code of one name as the same.** A function's is, but its `static` variable is state. With `-fvisibility=hidden` in the program, or in a library with a thin or LTO archive, a static link merged counters that the loader keeps apart: 123 for 112. The libraries' copies now get another name. An LTO archive's could not, and were refused where the `.so` showed them.
+
+## The second round
+
+What the first had left was tried case by case, with both compilers. All of these were silent (bugs 7401 to 7403):
+
+| Case | The plain program | The guest | Now |
+|---|--:|--:|---|
+| Hidden inline variables, in stripped libraries for LTO | 111 | 123 | Alike |
+| Hidden inline functions of one name, in libraries for LTO | 123 | 333 | Alike |
+| Constructors of libraries for LTO, with Clang | 12345 | 14523 | Alike |
+| A weak C++ function in both, with `-ffunction-sections` | 2 | 1 | Alike |
+| The same with LTO | 2 | 1 | Alike with Clang, and refused with GCC |
+| A hidden weak function of the program's, of which LTO leaves no symbol | 21 | 22 | Alike, or refused if the library's is strong |
+| `--wrap=malloc`, counting its calls | 2 | 4 | Alike |
+| A library that was linked with `--wrap` | 2 | 1 | Refused |
+| `-init`, of a library or of the program | 1 | 0 | Refused |
+
+Most had one cause: an archive for LTO hid its code from `objcopy`, from the map and from the script that orders constructors, and each had a rule of its own for that.
+
+| Option | Verdict |
+|---|---|
+| Refuse any weak name that such an archive shares | Every C++ library shares the standard library's templates |
+| Refuse a stripped `.so` | It closes the first row alone |
+| **Compile the archive to one ordinary object first, by `-r`** | Chosen. The `.so` was optimised by itself too. The three special rules are gone |
+
+Two guesses became facts. An inline function is one in a COMDAT group, which `readelf` shows, and no longer any weak one in a section of its own. And the trial link traces each library's exports, so it names the program's own definitions even where no symbol is left.
+
+Clang's `-r` makes some inline functions local, but leaves them in groups with their old names, which a link would drop for the program's. So every group's name counts as a symbol to rename.
+
+To refuse a `--wrap` that libc's calls meet would have refused every wrap of `malloc`. The guest is instead linked again, with copies of the system's archives in which the callers name `__real_malloc`. A wrap of a clock is refused: by reading, its `__real_` is the host's clock, and not the guest's.
+
+All 118 of the test machine's libraries that have an archive still give a guest.
 
 ## What is left
 
 - A library in `/usr/lib` is linked whole only if it has constructors and that works. Debian's archives often need libraries that their users do not name.
-- In an archive for LTO, inline functions of one name count as the same, even where two modules hide theirs. So do its variables, if its `.so` is stripped. With `-ffunction-sections` or LTO, any weak function of C++ passes for one.
-- A `--wrap` catches libc's own calls, in the guest only.
-- `-Wl,-init` is a flag of the `.so`, of which its archive knows nothing.
+- Exported inline functions of one name count as the same, as C++ demands. If they differ, the guest may take another than the loader would.
+- An archive knows nothing of its `.so`'s other flags, such as `--defsym`.
 
 `tests/ops/test_libraries.py` has the cases.

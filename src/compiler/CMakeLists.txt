@@ -24,10 +24,11 @@ if(CCR_LLVM_HEADERS)
   ccr_pass(ccr_clang19 clang/pass.cpp ${CCR_LLVM_HEADERS})
 endif()
 
-add_library(ccr_driver STATIC driver/binding_check.cpp driver/command_line.cpp driver/dynamic_program.cpp
-                              driver/exports.cpp driver/guest_link.cpp driver/private_names.cpp
-                              driver/process.cpp driver/program_link.cpp driver/shared_libraries.cpp
-                              driver/static_link.cpp driver/symbols.cpp driver/toolchain.cpp)
+add_library(ccr_driver STATIC driver/binding_check.cpp driver/caught_calls.cpp driver/command_line.cpp
+                              driver/dynamic_program.cpp driver/exports.cpp driver/guest_link.cpp
+                              driver/private_names.cpp driver/process.cpp driver/program_link.cpp
+                              driver/shared_libraries.cpp driver/static_link.cpp driver/symbols.cpp
+                              driver/toolchain.cpp)
 target_link_libraries(ccr_driver PUBLIC ccr_warnings)
 function(ccr_driver name language)
   add_executable(${name} driver/main.cpp)

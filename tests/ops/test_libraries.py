@@ -22,7 +22,7 @@ library() {
     $CC -w -fPIC $FLAGS -c $file.$KIND; objects="$objects $file.o"
   done
   rm -f lib$name.a; $AR ${ARCHIVE:-rc} lib$name.a $objects
-  $CC -w -shared $FLAGS $objects -L. -Wl,-rpath,"$PWD" "$@" -o lib$name.so
+  $CC -w -shared $FLAGS $objects -L. -Wl,-rpath,"$PWD" $STRIP "$@" -o lib$name.so
 }
 # program SOURCE FLAGS
 program() {
@@ -67,7 +67,7 @@ VERSIONS = """echo 'ONE { *; };' >one; echo 'TWO { *; };' >two
     ONE=-Wl,--version-script=one TWO=-Wl,--version-script=two MORE='10 * rate() +';"""
 WEAK = """library fees "int other() { return 0; } int fee() { return 2; } $MORE"
     program "$WEAK int fee() { return 1; } int other(); int answer() { return fee() + other(); }" -lfees"""
-CALLED = "MORE='| int fee(); int twice() { return 2 * fee(); }';"
+CALLED = "MORE='| int fee(); int (*later)() = fee;';"
 LOOK_UP = r"""library fees "int tax() { return 2; } | int fee() { return 0; } __thread int local;"
     program '#include <dlfcn.h>
         int fee(); int own() { return 1; }
@@ -76,6 +76,43 @@ LOOK_UP = r"""library fees "int tax() { return 2; } | int fee() { return 0; } __
           return fee() + 100 * call(RTLD_DEFAULT, "own") + 10 * call(dlopen(0, RTLD_NOW), "tax") +
                  call(RTLD_DEFAULT, "absent");
         }' -D_GNU_SOURCE -lfees """
+WEAK_IN_BOTH = """in_cxx; library fees "$WEAK int rate() { return 1; } int fee() { return rate(); }"
+    program "$WEAK int rate() { return 2; } $USER" -c -fPIC; mv program main.o
+    $CC $FLAGS -Wl,--no-as-needed,-rpath,. -L. -lfees main.o -o program"""
+HIDDEN_RATES = r"""in_cxx; FLAGS="$FLAGS -fvisibility-inlines-hidden"
+    rate() { echo "inline int rate() { return $1; } int $2() { int (*volatile call)() = rate; return call(); }"; }
+    library fee "$(rate 1 fee)"; library tax "$(rate 2 tax)"
+    program "$(rate 3 own) int fee(), tax(); int answer() { return 100 * fee() + 10 * tax() + own(); }" \
+        -lfee -ltax"""
+# The program's own `rate` leaves no symbol behind.
+VANISHING = """in_cxx; library fees "$KEPT int rate() { return 1; } int fee() { return rate(); } $MORE"
+    FLAGS="$OWN -fvisibility=hidden"
+    program "$WEAK int rate() { return 2; } int fee(); int answer() { return 10 * rate() + fee(); }" -lfees"""
+CLASS = """in_cxx; base='struct Fee { virtual int get() { return 1; } virtual ~Fee() {} };'
+    FLAGS='-O1 -flto' library fees "$base Fee* make() { return new Fee; }"
+    program "$base Fee* make(); int answer() { return make()->get() + (new Fee)->get(); }" -lfees"""
+COUNTING_MALLOC = """program '#include <stdio.h>
+    #include <stdlib.h>
+    #include <string.h>
+    int calls;
+    #ifdef __cplusplus
+    #define NEW (new int)
+    extern "C" {
+    #endif
+    void* __real_malloc(size_t);
+    void* __wrap_malloc(size_t size) { return ++calls, __real_malloc(size); }
+    #ifdef __cplusplus
+    }
+    #else
+    #define NEW malloc(1)
+    #endif
+    int answer() {
+      int before = calls;
+      char* text;
+      void* volatile kept = NEW;
+      asprintf(&text, "%p", kept), kept = strdup(text), kept = malloc(1);
+      return calls - before;
+    }' -D_GNU_SOURCE -Wl,--wrap=malloc """
 LTO = "FLAGS='-O2 -flto';"
 PLAIN = 'eval $FEES; program "$USER" -lfees'
 
@@ -94,12 +131,8 @@ ALIKE = {
         program "int rate() { return 2; } $USER" -lfees""",
         "2",
     ),
-    "weak-in-both": (
-        """in_cxx; library fees "$WEAK int rate() { return 1; } int fee() { return rate(); }"
-        program "$WEAK int rate() { return 2; } $USER" -c -fPIC; mv program main.o
-        $CC -Wl,--no-as-needed,-rpath,. -L. -lfees main.o -o program""",
-        "2",
-    ),
+    "weak-in-both": (WEAK_IN_BOTH, "2"),
+    "weak-in-both-in-sections": ("FLAGS=-ffunction-sections;" + WEAK_IN_BOTH, "2"),
     "weak-reference": (
         'program "$WEAK char* zlibVersion(); int answer() { return !!zlibVersion; }" -Wl,--no-as-needed -lz',
         "1",
@@ -136,6 +169,16 @@ ALIKE = {
     "inline-variable-of-the-program": (f"OWN{HIDDEN} {COUNTERS}", "112"),
     "thin-inline-variable": (f"ARCHIVE=rcT THEIRS{HIDDEN} {COUNTERS}", "111"),
     "lto-inline-variable": (LTO + COUNTERS, "123"),
+    "lto-hidden-inline-variable": (f"{LTO} STRIP=-s THEIRS{HIDDEN} {COUNTERS}", "111"),
+    "lto-inline-variable-of-the-program": (f"{LTO} OWN{HIDDEN} {COUNTERS}", "112"),
+    "lto-hidden-inline-functions": (LTO + HIDDEN_RATES, "123"),
+    "lto-private-names": (LTO + PRIVATE, "123"),
+    "lto-constructors": (LTO + ORDER.replace(" | $step 3;", ""), "1245"),
+    "lto-class": (CLASS, "2"),
+    "vanishing": ("KEPT=$WEAK OWN='-O2 -flto';" + VANISHING, "21"),
+    "wrapped-malloc": (COUNTING_MALLOC, "2"),
+    "wrapped-malloc-in-cxx": ("in_cxx;" + COUNTING_MALLOC, "1"),
+    "wrapped-malloc-with-libstdcxx": (f"in_cxx; {COUNTING_MALLOC} -static-libstdc++", "2"),
 }
 
 NEWER = "eval $FEES; echo 'int fee() { return 2; }' >new.c; mkdir new; $CC -fPIC -shared new.c -o"
@@ -150,14 +193,33 @@ REFUSED = {
     ),
     "hidden": ("OWN=-fvisibility=hidden;" + OVERRIDDEN, "name rate is defined twice"),
     "versions": (VERSIONS + TWICE, "name rate is defined twice"),
-    "lto-inline-variable": (f"{LTO} THEIRS{HIDDEN} {COUNTERS}", "each have their own variable"),
-    "lto-inline-variable-of-the-program": (f"{LTO} OWN{HIDDEN} {COUNTERS}", "each have their own variable"),
-    "lto-private-names": (LTO + PRIVATE, "multiple definition"),
+    "weak-in-both-by-lto": (LTO + WEAK_IN_BOTH, "name _Z4ratev is defined twice"),
+    "vanishing": ("OWN='-O2 -flto';" + VANISHING, "name _Z4ratev is defined twice"),
+    "init": (
+        """library fees "int rate; void begin() { rate = 1; } int fee() { return rate; }" -s -Wl,-init,begin
+        program "$USER" -lfees""",
+        "./libfees.so was linked with -init",
+    ),
+    "init-of-the-program": (
+        'program "int rate; void begin() { rate = 1; } int answer() { return rate; }" -Wl,-init,begin',
+        "it was linked with -init",
+    ),
+    "wrapped-in-the-library": (
+        """library fees "int rate(); int fee() { return rate(); } | int rate() { return 1; } |
+            int __wrap_rate() { return 2; }" -Wl,--wrap=rate
+        program "$USER" -lfees""",
+        "./libfees.so was linked with --wrap=rate",
+    ),
     "overridden-with-a-constructor": ('MORE="| $EARLY begin() {}";' + OVERRIDDEN, CLASH),
     "wrapped": (
         """library fees "int rate(); int fee() { return rate(); } | int rate() { return 1; }"
         program "int __wrap_rate() { return 2; } $USER" -Wl,--wrap=rate -lfees""",
         "--wrap=rate also catches the calls within ./libfees.so",
+    ),
+    "wrapped-clock": (
+        """program "long time(), __real_time(); long __wrap_time(long* copy) { return __real_time(copy); }
+            int answer() { return time(0) > 0; }" -Wl,--wrap=time""",
+        "its --wrap=time would go past",
     ),
     "shared-section": (
         """entry='__attribute__((section("rates"), used)) static int entry;'
@@ -184,7 +246,8 @@ REFUSED = {
     ),
 }
 FOR_CLANG = {"constructors", "private-names", "as-needed", "dlsym", "lto", "weak-lto", "lto-private-names"}
-FOR_CLANG |= {"inline-variable-of-the-program", "lto-inline-variable"}
+FOR_CLANG |= {"inline-variable-of-the-program", "lto-inline-variable", "lto-hidden-inline-variable"}
+FOR_CLANG |= {"lto-hidden-inline-functions", "lto-class", "vanishing", "weak-in-both-in-sections"}
 
 
 @pytest.fixture

@@ -6,6 +6,8 @@
 namespace ccr::driver {
 namespace {
 
+constexpr std::string_view kWrapper = "__wrap_";
+
 struct MappedName {
   std::string definer;  // a file, or ARCHIVE(MEMBER)
   Words files;          // all that define or use it
@@ -82,9 +84,14 @@ class Comparison {
   }
 
   std::optional<std::string> why_wrapped(const std::string& name, const MappedName& mapped) const {
-    constexpr std::string_view kPrefix = "__wrap_";
-    if (!name.starts_with(kPrefix) || !program_.defines(name)) return std::nullopt;
-    const std::string wrapped = name.substr(kPrefix.size());
+    const std::optional<Owner> wrapper = owner_of(mapped.definer);
+    if (!name.starts_with(kWrapper) || !wrapper) return std::nullopt;
+    const std::string wrapped = name.substr(kWrapper.size());
+    // With ccr's other replacements, libc's own function does as well.
+    if (Argument{{}, wrapped}.is_any_of(
+            {"clock", "clock_gettime", "gettimeofday", "time", "timespec_get", "dlsym", "pthread_cancel"}))
+      return "its --wrap=" + wrapped + " would go past the " + wrapped +
+             " that ccr gives a guest. Link it without that";
     for (const std::string& file : mapped.files) {
       const std::optional<Owner> user = owner_of(file);
       if (user && user->library != nullptr && !user->imports(name) &&
@@ -95,8 +102,8 @@ class Comparison {
   }
 
   std::optional<std::string> why_differs(const std::string& name, const MappedName& mapped) const {
-    const std::optional<Owner> actual = find_definer(name, mapped.definer);
-    if (!actual) return std::nullopt;
+    const std::optional<Owner> actual = owner_of(mapped.definer);
+    if (!actual || !has_own(*actual, name)) return std::nullopt;
     for (const std::string& file : mapped.files) {
       const std::optional<Owner> user = owner_of(file);
       if (!user || user->module == nullptr) continue;
@@ -112,30 +119,31 @@ class Comparison {
     return std::nullopt;
   }
 
-  // An opaque archive's names stay as they are, so its copy of an inline variable would merge with any other.
-  std::optional<std::string> why_shared(const Library& opaque) const {
-    std::vector<std::pair<Owner, Names>> others{{{&program_.module()}, program_.variables()}};
-    for (const Library* library : program_.loaded())
-      others.emplace_back(Owner{&library->module, library}, read_symbols(library->shared).variables);
-    for (const std::string& name : read_symbols(opaque.shared).variables) {
-      const auto found = opaque.of_archive.defined.find(name);
-      if (found == opaque.of_archive.defined.end() || !found->second.is_weak) continue;
-      const auto keeper = [&](const Module& user) {
-        return user.dynamic.defined.contains(name) ? program_.first_exporter(name) : &user;
-      };
-      for (const auto& [other, variables] : others) {
-        if (variables.contains(name) && has_own(other, name) &&
-            keeper(*other.module) != keeper(opaque.module))
-          return opaque.shared.string() + " and " + other.describe() + " each have their own variable " +
-                 name +
-                 ", which a static link would merge. Build that library without -flto, or export the "
-                 "variable from both";
-      }
+  // The loader gives a program's --wrap none of the calls within libc.so, or another library of the system's.
+  void note_caught_calls(const std::string& name, const MappedName& mapped, CaughtCalls& calls) const {
+    const std::optional<Owner> wrapper = owner_of(mapped.definer);
+    if (!name.starts_with(kWrapper) || !wrapper || wrapper->module == nullptr) return;
+    for (const std::string& file : mapped.files) {
+      const size_t member = file.rfind(".a(");
+      if (member == std::string::npos) continue;
+      const Path archive = file.substr(0, member + 2);
+      if (stands_for_a_shared_library(archive.stem()))
+        calls[archive][file.substr(member + 3, file.size() - member - 4)].insert(
+            name.substr(kWrapper.size()));
     }
-    return std::nullopt;
   }
 
  private:
+  // One of its names shows whether the program has such an archive too.
+  bool stands_for_a_shared_library(const std::string& stem) const {
+    const Argument name{{}, stem};
+    if (name.is_any_of({"libstdc++", "ccr-libstdcxx", "ccr-instances"}))
+      return !program_.defines("__gxx_personality_v0");
+    if (stem == "libgcc_eh") return !program_.defines("_Unwind_Resume");
+    return (name.is_any_of({"libc", "libmvec"}) || name.starts_with_any_of({"libm-2.", "ccr-", "libccr-"})) &&
+           !program_.defines("__libc_start_main");
+  }
+
   // Nothing for the compiler's own parts and ccr's, which stand in for the system's on purpose.
   std::optional<Owner> owner_of(const std::string& file) const {
     for (const Library& library : link_.libraries) {
@@ -155,17 +163,6 @@ class Comparison {
     return {module};
   }
 
-  // The map would take an opaque archive's code for the program's.
-  std::optional<Owner> find_definer(const std::string& name, const std::string& file) const {
-    for (const Library* library : program_.loaded()) {
-      const auto found = library->of_archive.defined.find(name);
-      if (link_.is_whole(*library) && found != library->of_archive.defined.end() && !found->second.is_weak)
-        return Owner{&library->module, library};
-    }
-    const std::optional<Owner> owner = owner_of(file);
-    return owner && has_own(*owner, name) ? owner : std::nullopt;
-  }
-
   // A .so file may have a copy of another archive, where its own archive only calls that.
   bool has_own(const Owner& owner, const std::string& name) const {
     if (owner.library != nullptr) return owner.library->of_archive.defined.contains(name);
@@ -176,7 +173,7 @@ class Comparison {
   static bool are_alike(const Owner& one, const Owner& other, const std::string& name) {
     return name.starts_with("_Z") &&
            std::ranges::all_of(std::array{one.library, other.library}, [&](auto* library) {
-             return library == nullptr || library->of_archive.defined.at(name).may_be_inline;
+             return library == nullptr || library->of_archive.defined.at(name).is_inline;
            });
   }
 
@@ -186,18 +183,16 @@ class Comparison {
 
 }  // namespace
 
-std::optional<std::string> why_bound_otherwise(const std::string& map, const Substitution& link) {
+Differences compare_with_loader(const std::string& map, const Substitution& link) {
   const Comparison comparison(link);
+  Differences found;
   for (const auto& [name, mapped] : read_map(map)) {
+    comparison.note_caught_calls(name, mapped, found.caught_calls);
     for (const auto check : {&Comparison::why_differs, &Comparison::why_merged, &Comparison::why_wrapped}) {
-      if (std::optional<std::string> reason = (comparison.*check)(name, mapped)) return reason;
+      if (!found.reason) found.reason = (comparison.*check)(name, mapped);
     }
   }
-  for (const Library* library : link.program.loaded()) {
-    if (!library->is_opaque) continue;
-    if (std::optional<std::string> reason = comparison.why_shared(*library)) return reason;
-  }
-  return std::nullopt;
+  return found;
 }
 
 }  // namespace ccr::driver

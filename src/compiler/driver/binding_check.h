@@ -3,12 +3,17 @@
 // the loader would do.
 #pragma once
 
+#include "compiler/driver/caught_calls.h"
 #include "compiler/driver/static_link.h"
 
 namespace ccr::driver {
 
-// `map` is GNU ld's, in English, with --cref and --no-demangle. Returns the first name that it binds
-// otherwise.
-std::optional<std::string> why_bound_otherwise(const std::string& map, const Substitution& link);
+struct Differences {
+  std::optional<std::string> reason;  // for the first name that it binds otherwise
+  CaughtCalls caught_calls;           // which another link can mend
+};
+
+// `map` is GNU ld's, in English, with --cref and --no-demangle.
+Differences compare_with_loader(const std::string& map, const Substitution& link);
 
 }  // namespace ccr::driver

@@ -1,6 +1,7 @@
 #include "compiler/driver/dynamic_program.h"
 
 #include <ranges>
+#include <sstream>
 
 namespace ccr::driver {
 namespace {
@@ -25,8 +26,24 @@ void add_after_its_needs(const Library* library, Order& waiting, Order& order) {
 
 }  // namespace
 
-DynamicProgram::DynamicProgram(const Path& file, const Libraries& libraries)
+Words DynamicProgram::tracing_flags(const Libraries& libraries) {
+  Words flags{"-Wl,--no-demangle"};
+  for (const Library& library : libraries) {
+    for (const auto& [name, definition] : library.module.dynamic.defined)
+      flags.push_back("-Wl,--trace-symbol=" + name);
+  }
+  return flags;
+}
+
+DynamicProgram::DynamicProgram(const Path& file, const std::string& trace, const Libraries& libraries)
     : module_(read_module(file)), symbols_(read_symbols(file)) {
+  constexpr std::string_view kDefines = ": definition of ";
+  std::istringstream lines(trace);
+  for (std::string line; std::getline(lines, line);) {
+    const size_t at = line.rfind(kDefines);
+    if (at != std::string::npos && !is_named_as_shared(line.substr(0, at)))
+      symbols_.local.insert(line.substr(at + kDefines.size()));
+  }
   for (size_t done = 0; done <= loaded_.size(); ++done) {  // breadth first, from the program
     for (const std::string& name : (done == 0 ? module_ : loaded_[done - 1]->module).needs) {
       for (const Library& library : libraries) {

@@ -8,12 +8,14 @@ namespace ccr::driver {
 
 class DynamicProgram {
  public:
-  // The libraries must outlive it, and stay in place.
-  DynamicProgram(const Path& file, const Libraries& libraries);
+  // For its link. Optimisation may leave no symbol of a definition that a library's name would merge with.
+  static Words tracing_flags(const Libraries& libraries);
+
+  // `trace` is what that link printed, in English. The libraries must outlive it, and stay in place.
+  DynamicProgram(const Path& file, const std::string& trace, const Libraries& libraries);
 
   const Module& module() const { return module_; }
   bool defines(const std::string& name) const;  // whether or not it exports that
-  const Names& variables() const { return symbols_.variables; }
 
   // In the order of the loader's search. It leaves out those that --as-needed has dropped.
   const std::vector<const Library*>& loaded() const { return loaded_; }

@@ -28,7 +28,8 @@ Words replacements(const Toolchain& tools, const std::string& name) {
                "-Xlinker", stem + ".a",  "-Wl,--no-whole-archive"};
 }
 
-Words guest_link_command(const Toolchain& tools, Arguments arguments, const TemporaryFolder& folder) {
+Words guest_link_command(const Toolchain& tools, Arguments arguments, const TemporaryFolder& folder,
+                         const std::optional<Path>& stand_ins) {
   std::erase_if(arguments, is_for_another_linker);
   Words words = replacements(tools, "libc");
   if (tools.language == Language::kCxx) {
@@ -37,6 +38,13 @@ Words guest_link_command(const Toolchain& tools, Arguments arguments, const Temp
                      {Argument::Kind::kForLinker, tools.parts / "ccr-instances.a"});
   }
   words = words + spell(arguments) + Words{"-static", "-fuse-ld=bfd"};  // libtool keeps -static for itself
+  if (stand_ins) {
+    for (std::string& word : words) {
+      const Path stand_in = *stand_ins / Path(word).filename();
+      if (word.starts_with('/') && word.ends_with(".a") && exists(stand_in)) word = stand_in;
+    }
+    words.insert(words.begin(), "-L" + stand_ins->string());
+  }
   return tools.compiler + tools.pass + Words{"@" + folder.write("arguments", join_words(words))};
 }
 

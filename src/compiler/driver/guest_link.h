@@ -15,6 +15,8 @@ bool is_for_another_linker(const Argument& argument);
 Words replacements(const Toolchain& tools, const std::string& name);
 
 // The whole command, with the instrumented library code and GNU ld. Most of it is in a file in `folder`.
-Words guest_link_command(const Toolchain& tools, Arguments arguments, const TemporaryFolder& folder);
+// An archive in `stand_ins` takes the place of the system's or ccr's of that name.
+Words guest_link_command(const Toolchain& tools, Arguments arguments, const TemporaryFolder& folder,
+                         const std::optional<Path>& stand_ins = {});
 
 }  // namespace ccr::driver

@@ -28,30 +28,68 @@ bool is_private(const std::string& name, const Module& library, const DynamicPro
   return !library.references.contains(name) && std::ranges::all_of(exported->second.versions, is_hidden);
 }
 
-// The libraries share one copy of such an inline function or variable, and the program has another.
+// The libraries share one copy of such a weak function or variable, and the program has another.
 Names hidden_by_program(const Libraries& libraries, const DynamicProgram& program) {
   Names hidden;
   for (const Library& library : libraries) {
     for (const auto& [name, definition] : library.of_archive.defined) {
-      if (definition.may_be_inline && library.module.dynamic.defined.contains(name) &&
-          program.defines(name) && !program.module().dynamic.defined.contains(name))
+      if (definition.is_weak && library.module.dynamic.defined.contains(name) && program.defines(name) &&
+          !program.module().dynamic.defined.contains(name))
         hidden.insert(name);
     }
   }
   return hidden;
 }
 
-// objcopy takes no thin archive.
-bool gather_members(const Path& thin, const std::string& copy, const TemporaryFolder& folder) {
-  const Outcome listing = run_quietly({"ar", "t", absolute(thin)});
-  std::istringstream lines(listing.output);
+std::string copy_of(const Library& library, const TemporaryFolder& folder) {
+  return folder.path(std::to_string(library.places.front()) + "-" + library.archive.filename().string());
+}
+
+// The commands write the library's copy.
+void rewrite(Library& library, const std::vector<Words>& commands, const TemporaryFolder& folder) {
+  for (const Words& command : commands) {
+    if (library.why_unusable) return;
+    if (const Outcome outcome = run_quietly(command); outcome.status != 0)
+      library.why_unusable = outcome.output;
+  }
+  library.linked = copy_of(library, folder);
+}
+
+// As the link of its .so file did, this optimises the library by itself.
+void compile(const Toolchain& tools, Library& library, const TemporaryFolder& folder) {
+  const std::string copy = copy_of(library, folder), object = copy + ".o";
+  Words link{"-r",   "-nostdlib",           "-flto",    "-fPIC",        "-fuse-ld=bfd", "-o",
+             object, "-Wl,--whole-archive", "-Xlinker", library.archive};
+  if (tools.is_gcc) link.emplace_back("-flinker-output=nolto-rel");
+  // The other compiler's objects may have both machine code and its own.
+  rewrite(library,
+          {tools.compiler + tools.pass + link,
+           {"objcopy", "--remove-section=.gnu.lto_*", object},
+           {"ar", "qcs", copy, object}},
+          folder);
+  library.of_archive = read_archive(copy);
+}
+
+void gather_members(Library& library, const TemporaryFolder& folder) {
+  std::istringstream lines(run_quietly({"ar", "t", absolute(library.archive)}).output);
   Words members;
   for (std::string line; std::getline(lines, line);) members.push_back(line);
-  return listing.status == 0 &&
-         run_quietly({"ar", "qcs", copy, "@" + folder.write("members", join_words(members))}).status == 0;
+  rewrite(library,
+          {{"ar", "qcs", copy_of(library, folder), "@" + folder.write("members", join_words(members))}},
+          folder);
 }
 
 }  // namespace
+
+void make_archives_ordinary(const Toolchain& tools, Libraries& libraries, const TemporaryFolder& folder) {
+  for (Library& library : libraries) {
+    if (library.of_archive.are_of_lto) {
+      compile(tools, library, folder);
+    } else if (library.is_thin) {
+      gather_members(library, folder);
+    }
+  }
+}
 
 void keep_names_private(Libraries& libraries, const DynamicProgram& program, const TemporaryFolder& folder) {
   const Names borrowed = borrowed_by_archives(libraries), hidden = hidden_by_program(libraries, program);
@@ -66,16 +104,13 @@ void keep_names_private(Libraries& libraries, const DynamicProgram& program, con
       if (!borrowed.contains(name) && is_private(name, library.module, program))
         endings[name] = ".private." + suffix;
     }
-    if ((endings.empty() && !library.is_thin) || library.is_opaque) continue;
+    if (endings.empty()) continue;
     std::ostringstream renames;
     for (const auto& [name, ending] : endings) renames << name << ' ' << name << ending << '\n';
-    const std::string copy = folder.path(suffix + "-" + library.archive.filename().string());
-    const Words command{"objcopy", "--redefine-syms", folder.write("renames", renames.view()),
-                        library.is_thin ? copy : library.archive.string(), copy};
-    library.is_opaque = (library.is_thin && !gather_members(library.archive, copy, folder)) ||
-                        run_quietly(command).status != 0;
-    if (library.is_opaque) continue;
-    library.linked = copy;
+    rewrite(library,
+            {{"objcopy", "--redefine-syms", folder.write("renames", renames.view()), library.linked,
+              copy_of(library, folder)}},
+            folder);
     for (const auto& [name, ending] : endings) library.of_archive.defined.erase(name);
   }
 }

@@ -6,6 +6,9 @@
 
 namespace ccr::driver {
 
+// Nothing can rename the symbols of a thin archive, or of one for LTO. This gives each an ordinary copy.
+void make_archives_ordinary(const Toolchain& tools, Libraries& libraries, const TemporaryFolder& folder);
+
 // Sets each library's `linked`, and takes the renamed symbols out of `of_archive`.
 void keep_names_private(Libraries& libraries, const DynamicProgram& program, const TemporaryFolder& folder);
 

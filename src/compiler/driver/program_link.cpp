@@ -18,6 +18,7 @@ using Kind = Argument::Kind;
 using Scope = Substitution::Scope;
 
 constexpr size_t kShownComplaints = 8;
+const Words kInEnglish{"env", "LC_ALL=C"};
 
 // Build systems link hundreds of these, and throw them away.
 bool is_probe(const Path& output) {
@@ -110,9 +111,10 @@ class ProgramLink {
 
   int link_with_guest() {
     Libraries libraries = find_libraries(tools_, arguments_);
-    const DynamicProgram program(link_trial(), libraries);
-    check_archives(program);
+    const DynamicProgram program = link_trial(libraries);
+    make_archives_ordinary(tools_, libraries, folder_);
     keep_names_private(libraries, program, folder_);
+    check_archives(program);
     const Substitution substitution = link_guest(libraries, program);
     if (std::ranges::none_of(libraries, &Library::is_own))
       return link_as_asked(compiler::kGuestNote, folder_.path("guest"));
@@ -134,9 +136,10 @@ class ProgramLink {
     return {"-Xlinker", object};
   }
 
-  Outcome link_quietly(const Words& words) const {
+  Outcome link_quietly(const Words& words, const Words& launcher = {}) const {
     return run_quietly(
-        tools_.compiler + tools_.pass + Words{"@" + folder_.write("arguments", join_words(words))}, input_);
+        launcher + tools_.compiler + tools_.pass + Words{"@" + folder_.write("arguments", join_words(words))},
+        input_);
   }
 
   int link_as_asked(const std::string& note, const std::string& contents_file) const {
@@ -144,18 +147,23 @@ class ProgramLink {
                input_);
   }
 
-  Path link_trial() const {
+  DynamicProgram link_trial(const Libraries& libraries) const {
     Arguments arguments = arguments_;
     std::erase_if(arguments, [](const Argument& one) {
       return one.is_any_of({"-s", "--strip-all", "-strip-all"}) ||
              (one.kind == Kind::kOption && one.text.starts_with("-o"));
     });
-    const Outcome outcome = link_quietly(spell(arguments) + Words{"-o", folder_.path("trial")});
-    if (outcome.status != 0) throw NoGuest(summarize("ccr could not link it under another name:", outcome));
-    return folder_.path("trial");
+    const std::string trial = folder_.path("trial");
+    const Outcome outcome = link_quietly(
+        spell(arguments) + DynamicProgram::tracing_flags(libraries) + Words{"-o", trial}, kInEnglish);
+    if (outcome.status != 0)  // again, for its complaints without the trace
+      throw NoGuest(summarize("ccr could not link it under another name:",
+                              link_quietly(spell(arguments) + Words{"-o", trial})));
+    return {trial, outcome.output, libraries};
   }
 
   void check_archives(const DynamicProgram& program) const {
+    if (program.module().has_own_start) throw NoGuest(std::string("it was linked with ") + kOwnStart);
     Words needs = program.module().needs;
     for (const Library* library : program.loaded()) {
       if (const std::optional<std::string> reason = why_irreplaceable(*library)) throw NoGuest(*reason);
@@ -170,16 +178,23 @@ class ProgramLink {
   }
 
   // Returns why it failed, if it did.
-  std::optional<std::string> try_guest(const Substitution& substitution, const Words& exports) const {
+  std::optional<std::string> try_guest(const Substitution& substitution, const Words& exports,
+                                       const std::optional<Path>& stand_ins = {}) const {
     const Arguments arguments = make_static(substitution.apply(arguments_, Scope::kAllLibraries, folder_));
     const Words words = with_runtime(tools_, arguments) + exports +
                         Words{"-Wl,--cref,--no-demangle", "-Xlinker", "-Map=" + folder_.path("map"), "-o",
                               folder_.path("guest")};
     const Outcome outcome = run_quietly(
-        Words{"env", "LC_ALL=C"} + guest_link_command(tools_, parse_arguments(words), folder_), input_);
-    if (outcome.status == 0) return why_bound_otherwise(read_text(folder_.path("map")).value(), substitution);
-    return summarize("ccr could not link it statically, which takes a .a file of each of its libraries:",
-                     outcome);
+        kInEnglish + guest_link_command(tools_, parse_arguments(words), folder_, stand_ins), input_);
+    if (outcome.status != 0)
+      return summarize("ccr could not link it statically, which takes a .a file of each of its libraries:",
+                       outcome);
+    const auto [reason, caught] = compare_with_loader(read_text(folder_.path("map")).value(), substitution);
+    if (reason || caught.empty()) return reason;
+    if (!stand_ins) return try_guest(substitution, exports, free_caught_calls(caught, folder_));
+    const auto& [archive, members] = *caught.begin();
+    return "in a static link, --wrap=" + *members.begin()->second.begin() +
+           " also catches the calls within " + archive.filename().string();
   }
 
   // Returns the substitution that worked.

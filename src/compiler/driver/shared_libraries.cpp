@@ -11,9 +11,8 @@ namespace {
 using Kind = Argument::Kind;
 
 bool is_shared(const Path& file) {
-  const std::string name = file.filename();
   std::error_code ignored;
-  return name.substr(0, name.find_last_not_of(".0123456789") + 1).ends_with(".so") && exists(file, ignored);
+  return is_named_as_shared(file) && exists(file, ignored);
 }
 
 Path with_ending(const Path& shared, const char* ending) {
@@ -54,12 +53,11 @@ Library read_library(const std::vector<Path>& trace) {
                   .archive = archive,
                   .archived_at = last_write_time(archive, ignored),
                   .is_own = !is_of_the_distribution(trace.front()) || !is_of_the_distribution(archive),
-                  .of_archive = read_symbols(archive),
+                  .of_archive = read_archive(archive),
                   .linked = archive};
   std::string magic;
   std::getline(std::ifstream(archive), magic);
   library.is_thin = magic == "!<thin>";
-  library.is_opaque = library.of_archive.are_of_lto;
   for (const Path& file : trace) {
     if (library.module.dynamic.defined.empty() && library.module.references.empty() && is_shared(file))
       library.module = read_module(file);
@@ -67,7 +65,26 @@ Library read_library(const std::vector<Path>& trace) {
   return library;
 }
 
+// An archive knows nothing of the flags with which the .so file was linked.
+std::optional<std::string> why_linked_otherwise(const Library& library) {
+  const std::string linked = library.shared.string() + " was linked with ";
+  if (library.module.has_own_start) return linked + kOwnStart;
+  const Names& used = library.of_archive.used;
+  const auto wrapped = std::ranges::find_if(used, [&](const std::string& name) {
+    const std::string wrapper = "__wrap_" + name;
+    return !used.contains(wrapper) &&
+           (library.of_archive.defined.contains(wrapper) || library.module.dynamic.used.contains(wrapper));
+  });
+  if (wrapped == used.end()) return std::nullopt;
+  return linked + "--wrap=" + *wrapped + ", which its .a file lacks. Call the wrapper by its own name";
+}
+
 }  // namespace
+
+bool is_named_as_shared(const Path& file) {
+  const std::string name = file.filename();
+  return name.substr(0, name.find_last_not_of(".0123456789") + 1).ends_with(".so");
+}
 
 Libraries find_libraries(const Toolchain& tools, const Arguments& arguments) {
   Libraries libraries;
@@ -99,7 +116,9 @@ std::optional<std::string> why_irreplaceable(const Library& library) {
   const Path plain = with_ending(library.shared, ".so");
   std::error_code ignored;
   if (!exists(library.archive, ignored)) return need + ". Build a .a file beside that, and link it again";
-  if (equivalent(library.shared, plain, ignored)) return std::nullopt;
+  if (library.why_unusable)
+    return need + ", and ccr cannot use " + library.archive.string() + ":\n" + *library.why_unusable;
+  if (equivalent(library.shared, plain, ignored)) return why_linked_otherwise(library);
   return need + ", and " + library.archive.string() + " may be of another version, since " + plain.string() +
          " is no link to it";
 }

@@ -14,14 +14,17 @@ struct Library {
   bool is_own;  // not the distribution's, so the program takes the archive too
   Module module;
   Symbols of_archive;
-  std::vector<size_t> places;  // the arguments that name it
-  Path linked;                 // the archive, or a copy by private_names.h
-  bool is_thin = false;        // it only names its members' files
-  // As one for LTO is. Its names cannot be changed, and a link's map does not show which code is its.
-  bool is_opaque = false;
+  std::vector<size_t> places;               // the arguments that name it
+  Path linked;                              // the archive, or a copy by private_names.h
+  bool is_thin = false;                     // it only names its members' files
+  std::optional<std::string> why_unusable;  // what the making of that copy printed
 };
 using Libraries = std::vector<Library>;
 
+inline constexpr char kOwnStart[] =
+    "-init or -fini, which a static link ignores. Give that function the attribute constructor or destructor";
+
+bool is_named_as_shared(const Path& file);
 Libraries find_libraries(const Toolchain& tools, const Arguments& arguments);
 
 std::optional<std::string> why_irreplaceable(const Library& library);

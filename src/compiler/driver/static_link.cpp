@@ -69,11 +69,10 @@ std::vector<const Library*> in_order_of_search(const Libraries& libraries, const
 
 }  // namespace
 
-// Only a clash would show that an opaque archive shares a name.
 bool Substitution::is_whole(const Library& library) const {
   if (!program.loads(library)) return false;
   const bool constructs = library.module.has_constructors;
-  return library.is_own ? !is_sparing || constructs || library.is_opaque : !is_sparing && constructs;
+  return library.is_own ? !is_sparing || constructs : !is_sparing && constructs;
 }
 
 // An archive goes by its path. Left to itself, a static link would pass over a folder that has none, and

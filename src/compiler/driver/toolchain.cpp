@@ -31,19 +31,19 @@ Toolchain Toolchain::find(Language language) {
   Toolchain tools{language, split_words(name), {}, prefix / "lib/ccr"};
   const Outcome version = ask_version(tools.compiler);
   if (version.status != 0) throw std::runtime_error("could not run `" + name + "`" + advice);
-  const bool is_gcc = version.output.find("[__clang_major__ 12]") != std::string::npos;
-  if (!is_gcc && version.output.find("[19 ") == std::string::npos)
+  tools.is_gcc = version.output.find("[__clang_major__ 12]") != std::string::npos;
+  if (!tools.is_gcc && version.output.find("[19 ") == std::string::npos)
     throw std::runtime_error("`" + name + "` is neither GCC 12 nor Clang 19, which ccr has passes for" +
                              advice);
 
-  const std::string pass = tools.parts / (is_gcc ? "ccr_gcc12.so" : "ccr_clang19.so");
+  const std::string pass = tools.parts / (tools.is_gcc ? "ccr_gcc12.so" : "ccr_clang19.so");
   if (!std::filesystem::exists(pass)) {
     throw std::runtime_error("this ccr was built without a pass for `" + name + "`. Install " +
-                             (is_gcc ? "gcc-12-plugin-dev" : "llvm-19-dev") + ", and build ccr again");
+                             (tools.is_gcc ? "gcc-12-plugin-dev" : "llvm-19-dev") + ", and build ccr again");
   }
-  tools.pass =
-      is_gcc ? Words{"-fplugin=" + pass}
-             : Words{"--start-no-unused-arguments", "-fpass-plugin=" + pass, "--end-no-unused-arguments"};
+  tools.pass = tools.is_gcc ? Words{"-fplugin=" + pass}
+                            : Words{"--start-no-unused-arguments", "-fpass-plugin=" + pass,
+                                    "--end-no-unused-arguments"};
   return tools;
 }
 

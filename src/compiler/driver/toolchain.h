@@ -12,6 +12,7 @@ struct Toolchain {
   Words compiler;  // may have several, such as "ccache gcc-12"
   Words pass;      // the flags that load it
   Path parts;      // lib/ccr
+  bool is_gcc = false;
 
   // As CCR_CC or CCR_CXX says. Throws if ccr has no pass for that.
   static Toolchain find(Language language);
