@@ -46,7 +46,22 @@ Now the end of a request is a loose end until each spinner, and each thread that
 | As many rounds as spinners | 5 of 540 runs escaped, on crowded cores. A turn that ends before the thread has got anywhere shows the same registers, and passes for a wait |
 | **One more round** | None of 600 escaped |
 
-After 256 turns the epoch ends all the same, and those that still work are passed over for 10 s, so a spinner with long jobs of its own delays replies by 15 ms once in that time. Turns are counted, and not time, so that a busy host does not end the wait.
+After 256 turns the epoch ended all the same, and those that still worked were passed over for 10 s, so a spinner with long jobs of its own delayed replies by 15 ms once in that time. Turns are counted, and not time, so that a busy host does not end the wait.
+
+## Saving up turns
+
+A server often takes over 15 ms to die, since it writes a report first (bug 6307). A thread that blocks gets a second for that.
+
+| Option | Verdict |
+|---|---|
+| A second for each spinner too | One with a job of its own, of 200 ms, would delay replies by that each time |
+| A second only for one that reads no clock | Most do, and a timer's thread can hand jobs to the others |
+| A second once, and then a respite that grows | Any backlog of 15 ms would use it up, in the end for a day |
+| **The same 256 turns in each 10 s, but they may be saved, up to 64 times** | Chosen. Frequent jobs cost what they did, and rare long work is waited for |
+
+The price is that a rare job of a spinner's own delays replies by up to a second, where it was 15 ms.
+
+At first 5 of 150 crashes behind such work still escaped, on crowded cores. Among a thousand turns, a few pass for waits, and each used up a round. Now steady work restores the rounds, and none of 360 escaped.
 
 ## Numbers
 

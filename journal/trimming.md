@@ -31,6 +31,8 @@ An answer is output like any reply, so a follower never sees bytes that a failov
 `tests/ops/desk-day` ran `examples/desk.cpp` in 256 MiB, at 25,000 orders a second for 30 minutes, through 52 kills of its primary's host. The followed journal's 1.9 GB were the 45 million confirmed orders, byte for byte, and the heap stayed at 11 MiB.
 No datagram came out of order, but 6% did not come. The cluster, the client and a receiver in Python shared two cores with compilers and other tests, so the receiver's socket is the likely cause; that was not measured. In 40 s on twelve cores, 50 of a million were missing after three failovers.
 
+It ran again on 84052eb3, after the scheduler's changes, on four cores that other tests shared. It kept its rate through 55 failovers, in 11 MiB, and the journal was exact. Of 45 million datagrams 4,329 were missing, which is 79 for each failover. None was out of order, and the receiver's socket never overflowed. So the 6% did not come back.
+
 ## Copying a file in
 
 An event has at most 64 KiB, so an upload is staged under a random id, and takes its name with the last piece. Each piece may come twice. The command therefore sends it again after any failure, and a failover needs nothing more.

@@ -29,6 +29,24 @@ class Spinning : public ::testing::TestWithParam<std::string> {
     });
   }
 
+  // Had the answer to the first line ended the epoch, the second would crash each successor, and halt it.
+  void undo_crash(const std::string& bad_line) {
+    exchange_lines(20);
+    await_turns_with_no_epoch();
+    host_.close_epoch();
+    for (int attempt = 0; attempt < 2; ++attempt) {
+      host_.tell("\n" + bad_line + "\n");
+      const channel::Crash crash = host_.run_until_crash();
+      EXPECT_EQ(crash.event, EventKind::kData);
+      EXPECT_EQ(crash.connection, ServerHost::kClient);
+      host_.run_until([&] { return host_.guest().stopped(); });
+      ASSERT_TRUE(host_.guest().roll_back());
+      ASSERT_EQ(host_.received[ServerHost::kClient], "");
+      host_.restart();
+    }
+    exchange_lines(1);
+  }
+
   ServerHost host_{{.program = kServer, .arguments = {"", "stages_" + GetParam()}}};
   int lines_ = 0;
 };
@@ -42,22 +60,13 @@ TEST_P(Spinning, AnIdleServerClosesNoEpochsAndLosesNothing) {
   exchange_lines(1);
 }
 
-// Had the answer to the first line ended the epoch, the second would crash each successor, and halt it.
-TEST_P(Spinning, ACrashInALaterStageIsUndoneWithItsRequest) {
+TEST_P(Spinning, ACrashInALaterStageIsUndoneWithItsRequest) { undo_crash("x"); }
+TEST_P(Spinning, SoIsOneAfterLongWork) { undo_crash("X"); }
+
+TEST_P(Spinning, WorkWithoutEndHoldsNoReplyForGood) {
   exchange_lines(20);
-  await_turns_with_no_epoch();
-  host_.close_epoch();
-  for (int attempt = 0; attempt < 2; ++attempt) {
-    host_.tell("\nx\n");
-    const channel::Crash crash = host_.run_until_crash();
-    EXPECT_EQ(crash.event, EventKind::kData);
-    EXPECT_EQ(crash.connection, ServerHost::kClient);
-    host_.run_until([&] { return host_.guest().stopped(); });
-    ASSERT_TRUE(host_.guest().roll_back());
-    ASSERT_EQ(host_.received[ServerHost::kClient], "");
-    host_.restart();
-  }
-  exchange_lines(1);
+  host_.tell("\nendless\n");
+  host_.run_until([&] { return host_.received[ServerHost::kClient] == "21\n"; });
 }
 
 // With turns as long as Linux's tick, each line would cost a spinner milliseconds.

@@ -7,9 +7,10 @@ namespace {
 
 constexpr int kMostStages = 4;
 constexpr int kSpareRounds = 1;  // a turn in which a thread got nowhere passes for a wait
-// About 15 ms of work. A thread that needs more may have a job of its own, for which no reply should wait.
+// About 15 ms of work. A thread that needs more may be writing a crash report, or have a job of its own, for
+// which no reply should wait. So it earns that many once in each respite, and may save up for about a second.
 constexpr int kMostTurns = 256;
-constexpr Duration kRespite = 10s;
+constexpr Duration kRespite = 10s, kLongestSaving = 64 * kRespite;
 
 // Those that spin, and those that they have woken. A spinner stays through the rounds, however long it works.
 constinit List<Thread, &Thread::in_receivers> receivers;
@@ -36,6 +37,12 @@ int begin_round() {
 void end_round_if_all_have_waited() {
   if (!has_handoffs() || does_any_owe_a_wait()) return;
   if (--scratch().handoff_rounds != 0 && begin_round() == 0) scratch().handoff_rounds = 0;
+}
+
+bool take_more_turns(Habits& habits) {
+  scratch().handoff_turns = kMostTurns;
+  habits.turns_repaid_at = std::max(habits.turns_repaid_at, now()) + kRespite;
+  return habits.turns_repaid_at < after(kLongestSaving);
 }
 
 void remove(Thread& thread) {
@@ -65,8 +72,12 @@ void note_turn(Thread& thread, bool has_waited) {
     if (habits.is_restless && has_waited && may_receive(thread)) receivers.push_back(thread);
     return;
   }
-  if (habits.owes_a_wait && has_handoffs() && --scratch().handoff_turns == 0) return forget_handoffs();
+  if (habits.owes_a_wait && has_handoffs() && --scratch().handoff_turns == 0 && !take_more_turns(habits))
+    return forget_handoffs();
   if (!habits.is_restless || (habits.spin_score == 0 && !has_handoffs())) remove(thread);
+  // Long work has many turns that pass for waits, which must not add up.
+  if (habits.is_restless && habits.spin_score == 0 && has_handoffs())
+    scratch().handoff_rounds = kMostStages + kSpareRounds;
   if (has_waited && habits.owes_a_wait) habits.owes_a_wait = false;
   end_round_if_all_have_waited();
 }

@@ -39,11 +39,12 @@ struct Habits {
   bool is_restless = false;       // its last turn ended without a wait
   bool needs_timer = false;       // it has spun until it was preempted
   bool has_spun_unasked = false;  // with no request
-  bool owes_a_wait = false;       // see handoffs.h, for passed_over_until as well
+  bool owes_a_wait = false;       // see handoffs.h, for the two moments as well
   uint8_t spin_score = 0;
   uint8_t next_sample = 0;
   Duration turn{};
   Moment passed_over_until{};
+  Moment turns_repaid_at{};
   uint32_t samples[8] = {};  // hashes of its registers, at its last preemptions
 };
 

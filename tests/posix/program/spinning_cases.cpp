@@ -1,5 +1,6 @@
 // A server whose threads hand each line on, and wait for it as the case's name says: a reader, an engine
-// and a writer. It answers with the line's number, and crashes on a line with an x.
+// and a writer. It answers with the line's number, and crashes on a line with an x. With an X it works for
+// long first, and with any other letter for ever.
 #include <immintrin.h>
 #include <netinet/in.h>
 #include <poll.h>
@@ -8,6 +9,7 @@
 
 #include <atomic>
 #include <chrono>
+#include <climits>
 #include <thread>
 
 #include "tests/posix/program/cases.h"
@@ -18,6 +20,7 @@ namespace {
 enum class Wait { kBlock, kPause, kLoad, kCountedLoad, kClock, kPoll, kYield };
 
 std::atomic<int> read_lines, done_lines, last_client, bad_line;
+std::atomic<long> steps_to_die;
 volatile long spins;
 
 template <Wait kWait>
@@ -48,7 +51,7 @@ void serve_in_stages() {
     for (int seen = 0;; raise<kWait>(done_lines)) {
       await_change<kWait>(read_lines, seen);
       if (++seen != bad_line) continue;
-      for (long step = 0; step < 300'000; ++step) spins = step;  // meanwhile earlier lines are answered
+      for (long step = 0; step < steps_to_die; ++step) spins = step;  // meanwhile earlier lines are answered
     }
   });
   const std::jthread writer([] {
@@ -64,7 +67,10 @@ void serve_in_stages() {
     for (char letter = 0;;) {
       while (poll(&input, 1, kWait == Wait::kPoll ? 0 : -1) == 0) continue;
       if (read(input.fd, &letter, 1) != 1) break;
-      if (letter == 'x') bad_line = read_lines + 1;
+      if (letter != '\n') {
+        steps_to_die = letter == 'x' ? 300'000 : letter == 'X' ? 60'000'000 : LONG_MAX;
+        bad_line = read_lines + 1;
+      }
       if (letter == '\n') raise<kWait>(read_lines);
     }
   }
