@@ -80,7 +80,8 @@ WEAK_IN_BOTH = """in_cxx; library fees "$WEAK int rate() { return 1; } int fee()
     program "$WEAK int rate() { return 2; } $USER" -c -fPIC; mv program main.o
     $CC $FLAGS -Wl,--no-as-needed,-rpath,. -L. -lfees main.o -o program"""
 HIDDEN_RATES = r"""in_cxx; FLAGS="$FLAGS -fvisibility-inlines-hidden"
-    rate() { echo "inline int rate() { return $1; } int $2() { int (*volatile call)() = rate; return call(); }"; }
+    rate() { echo "inline int rate() { return $1; }
+        int $2() { int (*volatile call)() = rate; return call(); }"; }
     library fee "$(rate 1 fee)"; library tax "$(rate 2 tax)"
     program "$(rate 3 own) int fee(), tax(); int answer() { return 100 * fee() + 10 * tax() + own(); }" \
         -lfee -ltax"""
