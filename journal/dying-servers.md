@@ -121,7 +121,7 @@ A new program has started once the thread that listened has waited. A server may
 
 ## The bounds of 0.6.0
 
-No epoch ends in the midst of a *request*, which lasts from when input wakes a thread until it, and those that it woke, wait again. Threads that spin then get up to 15 ms to do what it handed them. A long one delays other threads' clients once, by up to 1 s, or up to `--hang-limit` while it waits for a lock.
+No epoch ends in the midst of a *request*, which lasts from when input wakes a thread until it, and those that it woke, wait again. Threads that spin then get [a while](spinning.md) to do what it handed them. A long one delays other threads' clients once, by up to 1 s, or up to `--hang-limit` while it waits for a lock.
 A `poll` or `read` does not time out on input that is held back so. A program that checks its clients' idle times by the clock may still find them late, as after a delay in the network.
 If a thread sleeps or waits on the way, other requests run, and all replies wait for it: for a sleep of up to 3 s, and 1 s beyond, or 3 s while a thread computes. After its answer, or for input that has none, that is 250 ms.
 That wait ends before it has delayed a reply or another client by 100 ms. If one is delayed, it also ends just before a thread's wait for clients would time out.
