@@ -99,7 +99,7 @@ class Site:
         return False
 
     def start(self, *names):
-        self.lab.start(*[name for name in names if not self.lab.processes[name]["pid"]])
+        self.lab.start(*[name for name in dict.fromkeys(names) if not self.lab.processes[name]["pid"]])
 
     def image(self, host):
         return self.lab.dir / f"{host}.img"
