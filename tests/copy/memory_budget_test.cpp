@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <thread>
+
 namespace ccr::copy {
 namespace {
 
@@ -24,6 +26,9 @@ TEST(MemoryBudget, ALargeProgramKeepsOutNewImagesButNoRestore) {
     const auto another = budget.overdraw_image(spec_of(16 * kMiB)).value();
     EXPECT_EQ(budget.overdraft(), 16 * kMiB);
   }
+  // The thread that keeps an image's headroom may hold it a moment longer.
+  for (const Time limit = Clock::now() + 1min; budget.used() != 0 && Clock::now() < limit;)
+    std::this_thread::sleep_for(1ms);
   EXPECT_EQ(budget.used(), 0);
 }
 
