@@ -1,6 +1,7 @@
 // How a Copy carries out what its node asks of etcd and of the notaries.
 #include <spdlog/spdlog.h>
 
+#include "control/client.h"
 #include "copy/copy.h"
 #include "notary/roster.h"
 
@@ -8,6 +9,20 @@ namespace ccr::copy {
 namespace {
 
 constexpr Duration kAwaitedNoteLimit = 2s;
+constexpr Duration kReportLimit = 500ms;  // replies wait meanwhile
+
+// A host serves before etcd lists it, and its folder may have moved since it last ran.
+Result<> learn_disks(Services& services, const protocol::Record& record,
+                     const std::vector<protocol::Member>& witnesses) {
+  notary::Roster& roster = services.notaries.roster();
+  CCR_TRY(roster.refresh_for(record));
+  for (const protocol::Member& witness : witnesses) {
+    if (roster.lists(witness.host)) continue;
+    const control::Client host(services.security, witness.address, services.workers.stop_token());
+    roster.learn_disk(CCR_TRY(host.report(record.spec.id, kReportLimit)).host);
+  }
+  return {};
+}
 
 }  // namespace
 
@@ -28,16 +43,15 @@ void Copy::lookup() {
 
 // A witness counts from the swap that names it, or its restart. So its disk must be known by then (W6).
 void Copy::swap(const protocol::Record& record, int64_t expected_revision) {
-  const auto is_news = [known = node_->record().members()](const protocol::Member& witness) {
-    return std::ranges::count(known, witness) == 0;
-  };
-  notary::Roster& roster = services_.notaries.roster();
+  std::vector<protocol::Member> news = record.witnesses();
+  std::erase_if(news, [known = node_->record().members()](const protocol::Member& witness) {
+    return std::ranges::count(known, witness) > 0;
+  });
   const bool has_news = record.primary.id == member_.id &&
-                        (!roster.has_looked_for(record) || std::ranges::any_of(record.witnesses(), is_news));
-  ask_etcd([&directory = services_.directory, &roster, has_news, record,
-            expected_revision]() -> Result<protocol::Lookup> {
-    if (has_news) CCR_TRY(roster.refresh_for(record));
-    return directory.swap(record, expected_revision);
+                        (!services_.notaries.roster().has_looked_for(record) || !news.empty());
+  ask_etcd([&services = services_, has_news, news, record, expected_revision]() -> Result<protocol::Lookup> {
+    if (has_news) CCR_TRY(learn_disks(services, record, news));
+    return services.directory.swap(record, expected_revision);
   });
 }
 

@@ -35,7 +35,9 @@ class Roster {
   protocol::SharedDisks shared_disks(const protocol::Record& record);
   void take_interest(const std::string& host);          // the next refresh looks for it, wherever it is
   bool has_looked_for(const protocol::Record& record);  // the hosts of all its copies
-  uint64_t listings() const { return listings_; }       // how many it has read
+  bool lists(const std::string& host) { return listing()->find(host) != nullptr; }
+  void learn_disk(directory::HostInfo unlisted);   // by that host's own word
+  uint64_t listings() const { return listings_; }  // how many it has read
   bool is_wanted() const { return is_wanted_; }
 
   // These block.

@@ -51,6 +51,28 @@ def test_nothing_makes_hosts_forget_the_disk_that_is_away(start_cluster):
     store.count()
 
 
+def test_a_folder_that_moved_to_the_other_disk_counts_so_before_its_host_is_listed(start_cluster):
+    cluster = start_cluster(hosts=3)
+    folder = cluster.folder(WITNESS)
+    remount(cluster, {WITNESS: own_disk(cluster)})
+    store = Counter(cluster)
+    wait_for("the file", (cluster.folder(PRIMARY) / "known-disks").exists, PATIENCE)
+
+    def boots():
+        return {one["boot"] for one in cluster.record("kv")["replicas"] if one["host"] == WITNESS}
+
+    before = boots()
+    assert cluster.stop(WITNESS) == 0
+    run(["cp", "-a", folder, cluster.data / "moved"])
+    run(["mount", "--bind", cluster.data / "moved", folder])
+    cluster.scope.callback(run, ["umount", "--lazy", folder])
+    cluster.network.cut([WITNESS], cluster.etcd)
+    cluster.processes[WITNESS].restart()
+    wait_for("a record of its restart", lambda: boots() - before, PATIENCE)
+    store.wait_for("it to wait", waits_for_a_disk)
+    store.assert_silent()
+
+
 def test_hosts_with_no_copy_learn_of_a_second_disk(start_cluster):
     cluster = start_cluster(hosts=4)
     remount(cluster, {"host3": own_disk(cluster)})
