@@ -12,7 +12,7 @@
 | Return at once, and save the manifest when the log gets there | The replica would still call itself whole meanwhile |
 | **End the fill only once the log is durable up to `exact_from`** | Chosen. A standby has always waited so, and every primary allows ten minutes for that answer |
 
-- **Fix:** `Store::finish` waits, until its copy ends or 10 s pass without an entry. A truncation during a fill fails the store. Such a copy of an earlier release does not open, and no plan extends one that an old host reports. That deleted the state from the host, and its cases from recovery.
+- **Fix:** `Store::finish` waits, until its copy ends or a minute passes without an entry. A truncation during a fill fails the store. Such a copy of an earlier release does not open, and no plan extends one that an old host reports. That deleted the state from the host, and its cases from recovery.
 - **The trap:** [bug 211](bug-211-force-takes-unfinished-fill.md) had rejected the wait, since a long fill throttles the very entries that it would wait for. The last block now lifts that throttle, as the manifest used to.
 - **Price:** force no longer uses a recruit whose primary died between its last block and its last entry. The manifest's sync now follows the log's, also within an upgrade's pause.
 - **The same kind, by reading:**

@@ -24,7 +24,7 @@ constexpr uint64_t kQuickCheckBytes = 32 * kMiB;  // a larger copy is checked wh
 
 constexpr Duration kRoomPollInterval = 10ms;
 constexpr Duration kLogPollInterval = 200us;  // an upgrade's pause includes this wait
-constexpr Duration kLogStallLimit = 10s;
+constexpr Duration kLogStallLimit = 1min;
 
 Result<> check_not_recalled(const std::stop_token& reader) {
   if (!reader.stop_requested()) return {};

@@ -90,7 +90,7 @@ class Store final : public image::BlockSink {
   Result<> seed(const protocol::Checkpoint& start) override;
   Result<> put(const image::BlockRun& run) override;
   Result<> catch_up(protocol::Index index) override;
-  // It waits until the log is durable up to exact_from, and fails if that gets no entry for 10 s.
+  // It waits until the log is durable up to exact_from, and fails if that gets no entry for 1 min.
   Result<> finish() override;
   void cancel_fill();  // ends that wait
 
