@@ -141,6 +141,7 @@ def test_a_witness_whose_disk_filled_serves_again_without_a_restart(trial, finis
     disk = cluster.disks[WITNESS]
     disk.fill()
     trial.client().ask("noise", 4)
+    cluster.processes[WITNESS].wait_for_output("chain: this witness has failed")  # a slow one lags too
     cluster.processes[PRIMARY].wait_for_output(f"chain: witness {WITNESS} lags")
     cluster.cut_power(PRIMARY, STANDBY)
     (disk.folder / "filler").unlink()
