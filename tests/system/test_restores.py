@@ -13,6 +13,7 @@ from pathlib import Path
 import pytest
 from fault_run.trial import PRIMARY, STANDBY, WITNESS
 from harness.processes import Process, run
+from harness.scope import wait_for
 from test_keeping import PATIENCE, Counter, stop_all
 
 
@@ -120,8 +121,12 @@ def test_the_last_witness_goes_on_once_its_disk_has_a_little_room(start_cluster)
     cluster, store = overflow_last_witness(start_cluster)
     term = store.wait_for("held output", lambda row: row["state"] == "holding")["term"]
     run(["chattr", "+i", store.folder.parent])  # so that it takes no second copy
-    hosts = json.loads(run(cluster.control.command("status", "--hosts", "--json")))["hosts"]
-    assert not any(host["resyncs"] for host in hosts), "four of those would keep standbys away"
+
+    def counts_no_resync():  # an entry may still show the first fill
+        hosts = json.loads(run(cluster.control.command("status", "--hosts", "--json")))["hosts"]
+        return not any(host["resyncs"] for host in hosts)
+
+    wait_for("no resync to count, since four would keep standbys away", counts_no_resync, PATIENCE)
     filler = cluster.disks[WITNESS].folder / "filler"
     os.truncate(filler, filler.stat().st_size - (32 << 20))
     store.count()
@@ -129,7 +134,10 @@ def test_the_last_witness_goes_on_once_its_disk_has_a_little_room(start_cluster)
 
 
 def test_a_standby_whose_disk_has_died_takes_over_and_fills_new_replicas(start_cluster):
-    cluster = start_cluster(hosts=5, notaries=6, disks=True)
+    cluster = start_cluster(hosts=5, notaries=8, disks=True)
+    spares = "host3", "host4"
+    for host in spares:  # or the standby would move there before its host has checked its program again
+        run(cluster.control.command("drain", host))
     store = Counter(cluster)
     cluster.disks[STANDBY].lose_power()
     store.wait_until_dismissed(STANDBY)
@@ -138,8 +146,11 @@ def test_a_standby_whose_disk_has_died_takes_over_and_fills_new_replicas(start_c
     cluster.processes[STANDBY].wait_for_output("the parked guest ended", PATIENCE)
     cluster.freeze(PRIMARY, WITNESS)
     cluster.kill(PRIMARY, WITNESS)
+    for host in spares:
+        run(cluster.control.command("drain", host, "--undo"))
     store.count()
-    assert store.wait_until_protected()["primary"] == STANDBY
+    row = store.wait_until_on_two_disks()
+    assert (row["primary"], set(row["witnesses"])) == (STANDBY, set(spares)) and row["standby"]
 
 
 @pytest.mark.parametrize("fault", ["lose_power", "stall"])
