@@ -37,8 +37,11 @@ std::vector<HostInfo> takers_of(const Member& lost, std::vector<HostInfo> hosts,
       return witness.id == lost.id ? host.name == lost.host : shared.count_as_one(host.name, witness.host);
     });
   }
-  const Member& leader =
-      lost.host == record.primary.host ? *record.replica(protocol::Role::kStandby) : record.primary;
+  // A disk that takes no writes may still have free space. A ready standby has just tested its own.
+  const Member& standby = *record.replica(protocol::Role::kStandby);
+  std::erase_if(hosts,
+                [&](const HostInfo& host) { return host.notary_problem && host.name != standby.host; });
+  const Member& leader = lost.host == record.primary.host ? standby : record.primary;
   for (HostInfo& host : hosts) host.overcommit &= host.name != leader.host;  // as in place_beside
   return rank_hosts(hosts, need_of_disk(record.spec, {}, resident_bytes), 0).hosts;
 }

@@ -52,6 +52,13 @@ TEST_F(SpareRoom, IsNotOnTheDiskOfTheWitnessThatSurvives) {
   EXPECT_THAT(reason(), Optional(HasSubstr("if a failed")));
 }
 
+TEST_F(SpareRoom, IsNotOnADiskThatFails) {
+  hosts[1].disk_capacity = kMiB;
+  add_host("d", 10 * kGiB);
+  hosts[3].notary_problem = "write: Input/output error";
+  EXPECT_NE(reason(), std::nullopt);
+}
+
 TEST_F(SpareRoom, MustHoldAllWitnessesOfTheHostThatDies) {
   hosts[2].witnesses = 3;
   hosts[2].disk_used = 6 * kGiB;
