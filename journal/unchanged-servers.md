@@ -110,3 +110,17 @@ Thousands of requests a second by `tests/posix/debian/redis-speed --rounds 600`,
 | GET 50 × 16 | 373–407 | 625–686 | 0.6–0.7 | 499–565 | 454; 650 |
 
 A GET waits for a commit too. A `BGSAVE` of two million keys takes 4.1 to 6.0 s, against 2.2 to 3.0 alone. Meanwhile one client's longest wait is 7 to 19 ms, against 13 to 25.
+
+## Before 0.6.0
+
+The scheduler had changed since these last ran. They ran on four crowded cores of one machine, and no run failed.
+
+| Test | Build | Result | The longest wait of each fault, ms |
+|---|---|---|---|
+| `tests/posix/debian/run` | 84052eb3 | All 17 passed | A killed primary 20 to 424; with its standby 1,747 to 2,626; a power cut 2,021 to 3,979 |
+| The same, linked again | With the fixes of bugs 6307 and 7401 to 7403 | All 17 passed | 28 to 394; 1,798 to 2,802; 2,178 to 3,196 |
+| `by-address`: Redis, Mosquitto with TLS, and two of QuickFIX's | 84052eb3 | All passed ten faults each, with no reconnect | One machine 75 to 381; a power cut 3,847 to 5,383 |
+
+`desk-day` also ran for half an hour with [saved turns](spinning.md#saving-up-turns), through 53 failovers, and for seven minutes once steady work restored the rounds, through 13. Both journals were exact. They missed 12,058 of 45 million datagrams, and 589 of 10.5 million.
+
+On those cores, a server that spins with `pause` and counts had 1.6 to 2.0 times the median of one that blocks, in nine runs of `spin-speed`. On 84052eb3 it had 1.3 to 2.3 times.
