@@ -57,15 +57,12 @@ Result<> free_name_and_ports(const Cluster& cluster, const Spec& spec) {
   return cluster.directory->check_unclaimed(spec);
 }
 
-// Beside a daemon of 0.4.0, a host of 0.5.0 would make a record without notaries. Split lines shut out every
-// daemon of 0.5.0 for good, so they wait until none is left.
-Result<> fit_to_daemons(const Cluster& cluster, Spec& spec) {
+// Beside one of those, a host of 0.5.0 would make a record without notaries.
+Result<> check_daemons(const Cluster& cluster) {
   const std::vector<HostInfo> hosts = CCR_TRY(cluster.directory->hosts());
-  const std::vector<GatewayInfo> gateways = CCR_TRY(cluster.directory->gateways());
-  const std::vector<std::string> old = notary::old_daemons(hosts, gateways);
-  if (!old.empty()) return fail("{} {}", notary::kRefusedOn, fmt::join(old, ", "));
-  spec.splits_lines = notary::old_daemons(hosts, gateways, directory::kAddressFormat).empty();
-  return {};
+  const std::vector<std::string> old = notary::old_daemons(hosts, CCR_TRY(cluster.directory->gateways()));
+  if (old.empty()) return {};
+  return fail("{} {}", notary::kRefusedOn, fmt::join(old, ", "));
 }
 
 bool has_filled_up(const Cluster& cluster, const Spec& spec, const HostInfo& host) {
@@ -347,7 +344,7 @@ Result<> create_workload(const Cluster& cluster, const Blueprint& blueprint, Pri
   Spec spec = blueprint.spec;
   spec.id = random_id();
   CCR_TRY(free_name_and_ports(cluster, spec));
-  CCR_TRY(fit_to_daemons(cluster, spec));
+  CCR_TRY(check_daemons(cluster));
   const std::vector<HostInfo> candidates = CCR_TRY(chooser.choose(spec, blueprint.usable_features));
   CCR_TRY(check_secret(cluster, addresses_of(candidates)));
   const Result<Spec> started = start_primary(cluster, spec, blueprint, candidates);

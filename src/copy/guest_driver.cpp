@@ -24,9 +24,9 @@ Duration standbys_lag(protocol::Primary& primary, const auto& held_since, Time n
   return lacked == held_since.end() ? 0ns : now - lacked->second;
 }
 
-// A host of 0.5.0 could not read split lines, but nor can it read the record of such a workload.
+// A host of 0.5.0 could not read split lines, but nor can it read the record of a workload with an address.
 codec::Form flat_form(const protocol::Spec& spec) {
-  return spec.has_address() || spec.splits_lines ? codec::Form::kSplit : codec::Form::kFlat;
+  return spec.has_address() ? codec::Form::kSplit : codec::Form::kFlat;
 }
 
 }  // namespace

@@ -14,8 +14,7 @@ inline constexpr uint64_t kAddressFormat = 3;    // of one with anything that 0.
 
 // The least that a daemon must read to have any part in that workload.
 inline uint64_t format_of(const protocol::Spec& spec) {
-  const bool is_new =
-      spec.has_address() || spec.survives_rack || !spec.publications.empty() || spec.splits_lines;
+  const bool is_new = spec.has_address() || spec.survives_rack || !spec.publications.empty();
   return is_new ? kAddressFormat : kNotarisedFormat;
 }
 

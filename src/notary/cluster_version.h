@@ -1,4 +1,4 @@
-// The listed daemons that cannot read a format of record. No link accepts those that know no notaries.
+// The listed daemons that cannot read a record with notaries. No link accepts them.
 #pragma once
 
 #include <span>
@@ -11,7 +11,6 @@ inline constexpr std::string_view kRefusedOn = "ccr 0.4.0 or older is refused, a
 
 // Each as "host a" or "gateway g".
 std::vector<std::string> old_daemons(std::span<const directory::HostInfo> hosts,
-                                     std::span<const directory::GatewayInfo> gateways,
-                                     uint64_t format = directory::kNotarisedFormat);
+                                     std::span<const directory::GatewayInfo> gateways);
 
 }  // namespace ccr::notary

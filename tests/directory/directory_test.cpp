@@ -52,16 +52,6 @@ TEST_F(DirectoryTest, AnAddressIsUniqueAndTakesNoPort) {
   EXPECT_EQ(must(directory.create(second)).record, second);
 }
 
-TEST_F(DirectoryTest, ASpecWithSplitLinesIsOneThatVersion05CannotRead) {
-  protocol::Record split = book;
-  split.spec.streams = protocol::StreamKind::kPaced;
-  split.spec.splits_lines = true;
-  EXPECT_EQ(directory::format_of(split.spec), directory::kAddressFormat);
-  EXPECT_FALSE(nlohmann::json(split.spec).at("streams").is_number());
-  must(directory.create(split));
-  EXPECT_EQ(must(directory.find(split.spec.name)).value().record, split);
-}
-
 TEST_F(DirectoryTest, AClaimantIsEitherBarredOrCreated) {
   EXPECT_FALSE(must(bar_claimant(directory, book.spec.id)));
   must(note_claimant(directory, book.spec));

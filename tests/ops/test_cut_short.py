@@ -14,7 +14,7 @@ def leave_only_a_record(cluster, name):
     expect(cluster, 0, "delete", name, "--yes")
     record["spec"]["id"] ^= 1
     record.update(version=1, term=1, replicas=[], lagging=[], sealers=record["notaries"], floor={})
-    stored = {"format": 3, "order": f"{record['spec']['id']:016x}-{0:020}-{1:020}", "value": record}
+    stored = {"format": 2, "order": f"{record['spec']['id']:016x}-{0:020}-{1:020}", "value": record}
     etcdctl(cluster, "put", f"/ccr/workloads/{name}", json.dumps(stored, separators=(",", ":")))
 
 

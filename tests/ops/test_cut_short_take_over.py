@@ -26,7 +26,7 @@ def test_a_take_over_that_left_only_a_record_can_be_run_again(scope, binaries, t
     # As if its host had made the record, and lost power before it had a witness.
     owner = record["spec"]["id"] = int(re.search(rb'"owner":(\d+)', claim.read_bytes())[1])
     record.update(version=1, term=1, replicas=[], lagging=[], sealers=record["notaries"], floor={})
-    stored = {"format": 3, "order": f"{owner:016x}-{0:020}-{1:020}", "value": record}
+    stored = {"format": 2, "order": f"{owner:016x}-{0:020}-{1:020}", "value": record}
     etcdctl(cluster, "put", "/ccr/workloads/book", json.dumps(stored, separators=(",", ":")))
     etcdctl(cluster, "del", f"/ccr/claimants/{owner:016x}")
 

@@ -1,6 +1,5 @@
 """The manual's script that upgrades a rack."""
 
-import json
 import os
 import re
 import signal
@@ -12,7 +11,7 @@ from contextlib import suppress
 import pytest
 from harness.processes import Process
 from harness.scope import wait_for
-from operating import ROOT, checked_load, create, etcdctl, signal_host
+from operating import ROOT, checked_load, create, signal_host
 from test_gateways import is_running
 
 # In place of ssh: it passes its words to the test, and waits until that has done what systemd would.
@@ -84,15 +83,3 @@ def test_it_fails_at_once_if_it_cannot_see_the_rack(answer, words):
     script = f"ccr() {{ {answer}; }}\nssh() {{ exit 9; }}\n{manuals_script()}"
     done = subprocess.run(["sh", "-c", script, "sh", "a", "9.9"], capture_output=True, text=True, timeout=30)
     assert (done.returncode, done.stderr.strip()) == (1, words)
-
-
-def test_a_new_workload_shuts_out_the_last_release_only_once_that_has_gone(cluster, binaries):
-    def format_after_create(name):
-        create(cluster, name, binaries / "ccr-kv")
-        return json.loads(etcdctl(cluster, "get", "--print-value-only", f"/ccr/workloads/{name}"))["format"]
-
-    old = {"name": "old", "rack": "another", "record_format": 2}
-    etcdctl(cluster, "put", "/ccr/gateways/old", json.dumps({"format": 1, "order": "", "value": old}))
-    assert format_after_create("beside") == 2
-    etcdctl(cluster, "del", "/ccr/gateways/old")
-    assert format_after_create("after") == 3

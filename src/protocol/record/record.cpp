@@ -169,8 +169,7 @@ CCR_JSON_FIELDS(Spec, id, name, heap_bytes, image_bytes, port, program_hash, arg
 
 // 0.5.0 would drop a field that it does not know, and so serve the workload through gateways, or within one
 // rack. So an address is written in the place of the port's number, and `survives_rack` in that of the rack's
-// name, `publications` beside the destinations, and `splits_lines` beside the kind of streams. 0.5.0 cannot
-// read such a spec, wherever it meets one.
+// name, and `publications` beside the destinations. 0.5.0 cannot read such a spec, wherever it meets one.
 void to_json(Json& json, const Spec& spec) {
   fields::to_json(json, spec);
   if (!spec.publications.empty())
@@ -178,7 +177,6 @@ void to_json(Json& json, const Spec& spec) {
   if (spec.has_address())
     json["port"] = Json::object({{"address", spec.address}, {"number", spec.port}, {"id", spec.address_id}});
   if (spec.survives_rack) json["rack"] = Json::object({{"survives", spec.rack}});
-  if (spec.splits_lines) json["streams"] = Json::object({{"with_split_lines", spec.streams}});
 }
 
 void from_json(const Json& json, Spec& spec) {
@@ -190,14 +188,12 @@ void from_json(const Json& json, Spec& spec) {
   spec.address.clear();
   spec.address_id = 0;
   spec.survives_rack = is_object("rack");
-  spec.splits_lines = is_object("streams");
-  if (!is_object("port") && !is_object("destinations") && !spec.survives_rack && !spec.splits_lines)
+  if (!is_object("port") && !is_object("destinations") && !spec.survives_rack)
     return fields::from_json(json, spec);
   Json plain = json;
   if (is_object("destinations")) plain["destinations"] = json.at("destinations").at("connect");
   if (is_object("port")) plain["port"] = json.at("port").at("number");
   if (spec.survives_rack) plain["rack"] = json.at("rack").at("survives");
-  if (spec.splits_lines) plain["streams"] = json.at("streams").at("with_split_lines");
   fields::from_json(plain, spec);
   if (!is_object("port")) return;
   json.at("port").at("address").get_to(spec.address);

@@ -87,7 +87,6 @@ struct Spec {
   std::string address{};  // such as 10.0.5.17/24, which moves with its primary; empty if gateways serve it
   bool survives_rack = false;  // no reply leaves before a witness outside the primary's rack has it (W7)
   uint64_t address_id = 0;     // drawn by each change to an address
-  bool splits_lines = false;   // even without an address. Only a create sets it, and nothing clears it
 
   std::vector<uint16_t> ports() const;
   std::vector<PortMapping> mappings() const;        // a lone `--port P` as P:P
