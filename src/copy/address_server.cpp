@@ -86,6 +86,11 @@ void AddressServer::reserve(const edge::Device& device) {
   });
 }
 
+// After an outage, only parking lets a client send the rest of its input, and so its end (R7).
+void AddressServer::put_off_parking(Time now) {
+  if (edge_ && stream_->may_listen()) edge_->service().put_off_parking(now);
+}
+
 size_t AddressServer::read(protocol::Node& node, Time now) {
   if (now >= next_look_) {
     look(now);

@@ -18,6 +18,7 @@ class AddressServer final : private protocol::AddressEnvironment {
 
   AddressServer(Services& services, net::Loop& loop, const protocol::Spec& spec, Note note);
 
+  void put_off_parking(Time now);               // as in tcp::Service
   void set_gap(Duration gap) { gap_ = gap; }    // as in pacing::Rhythm
   size_t read(protocol::Node& node, Time now);  // returns how much new input there is
   Time write(protocol::Node& node, Time now);

@@ -101,6 +101,7 @@ void GuestDriver::take_piece(const OpenEpoch::Piece& piece, codec::Effort effort
 
   if (chunk.ends_epoch) {
     ++epochs_closed_;
+    last_epoch_ = now;
     satisfied_request_ = chunk.request;
     pauses_.add(chunk.pause, now);
     if (chunk.first_send) held_since_.emplace_back(index, *chunk.first_send);
@@ -157,6 +158,9 @@ Time GuestDriver::settle(protocol::Primary& primary, Time now) {
   pacing.polls = polling_ == net::Polling::kWithGuest && !pacing.fixed;
   const std::optional<Time> batch_due = metronome_.pace(pacing, polling_ != net::Polling::kNo, now);
   primary.replicas().followers().survey_queues(queues_, now);
+  do_entries_wait_ = std::ranges::any_of(queues_, [](const pacing::Queue& one) {
+    return one.allowance->limit() != pacing::Allowance::Limit::kNone;
+  });
   throttle_.restrain(pacing, queues_, primary.has_room(), {counters.dirty_bytes, counters.blocked}, now);
   guest_->set_unix_offset(services_.clock->offset());
   set_pacing(pacing);
@@ -181,6 +185,12 @@ Time GuestDriver::settle(protocol::Primary& primary, Time now) {
   }
   if (primary.has_room() && epoch_.has_work()) return now;
   return guest_->arm(primary.has_room()) ? batch_due.value_or(Time::max()) : now;
+}
+
+bool GuestDriver::is_behind(Time now) const {
+  return do_entries_wait_ ||
+         (!held_since_.empty() && now - held_since_.front().second > protocol::kUsualDelay) ||
+         (is_surge_or_its_drain(now) && now - last_epoch_ < protocol::kUsualDelay);
 }
 
 // An address's backlog stands in its sockets, where Urgency cannot see it, and no gateway needs the cores.

@@ -38,6 +38,7 @@ class GuestDriver {
   }
   void on_own_input(size_t bytes, Time now);  // from the workload's address
   Duration read_gap() const { return rhythm_.gap(metronome_.period()); }
+  bool is_behind(Time now) const;  // the replicas are, or the guest is working through a surge
   bool affords_polling() const { return metronome_.affords_polling(); }
   void set_polling(net::Polling polling) { polling_ = polling; }
   int boost(Time now) const;  // of the guest, and of the thread that feeds it
@@ -100,6 +101,7 @@ class GuestDriver {
   pacing::Pacer pacer_;
   pacing::Throttle throttle_{protocol::kMaxLogBytes};
   std::vector<pacing::Queue> queues_;
+  bool do_entries_wait_ = false;
   pacing::StandingQueue standing_queue_;
   pacing::Urgency urgency_;
   Boost guests_boost_{guest_->pid()};
@@ -110,6 +112,7 @@ class GuestDriver {
   uint64_t satisfied_request_ = 0;
   uint64_t last_request_ = 0;  // for the epoch with which it stops
   uint64_t epochs_closed_ = 0;
+  Time last_epoch_{};
   std::list<Waiter> waiters_;
   std::list<Waiter> window_waiters_;
   bool digesting_ = false;

@@ -124,6 +124,27 @@ TEST_F(Scenario, InputThatTheGuestLeavesIsParkedUpToTheWindow) {
       << "the window stays shut";
 }
 
+TEST_F(Scenario, ABacklogPutsOffParkingButNotUntilTheWindowShuts) {
+  world.set_asleep(true);
+  ModelPeer& peer = connect_and_stay(kSleepyPort, 100);
+  const auto is_parked_within = [&](Duration patience, bool is_behind) {
+    const auto is_parked = [&] {
+      if (is_behind) world.service().put_off_parking(world.now());
+      return peer.sent == peer.habits.total && peer.tcp->unacknowledged() == 0;
+    };
+    return world.run_until(is_parked, patience);
+  };
+  world.run_for(2s);
+  peer.habits.total += 100;
+  EXPECT_FALSE(is_parked_within(300ms, true));
+  EXPECT_TRUE(is_parked_within(100ms, false));
+
+  world.run_for(2s);
+  peer.habits.total += 100;
+  EXPECT_FALSE(is_parked_within(700ms, true));
+  EXPECT_TRUE(is_parked_within(200ms, true));
+}
+
 TEST_F(Scenario, InputThatBringsNoReplyIsAcknowledgedAtItsRelease) {
   ModelPeer& peer = connect_and_stay(kSinkPort, kShortBytes);
   world.run_for(1s);

@@ -5,6 +5,7 @@ namespace {
 
 // Input that the guest leaves for so long is committed as it is. A peer resends after 200 ms at the least.
 constexpr Duration kParkAfter = 50ms;
+constexpr Duration kParkAtLatest = 800ms;  // before the gate would shut the window
 constexpr Duration kOutputLookInterval = 250ms;
 constexpr Duration kAbandonAfter = 120s;    // a closed connection whose peer neither takes output nor closes
 constexpr Duration kRefuseInputAfter = 5s;  // one whose peer has had all its output for so long
@@ -169,7 +170,9 @@ void Connection::drop_input() {
 
 Time Connection::follow_input() {
   if (input_waits_since_ == Time::max() || is_over(phase())) return Time::max();
-  if (commons_.now < input_waits_since_ + kParkAfter) return input_waits_since_ + kParkAfter;
+  const Time due = std::clamp(commons_.behind_at + kParkAfter, input_waits_since_ + kParkAfter,
+                              input_waits_since_ + kParkAtLatest);
+  if (commons_.now < due) return due;
   while (fill()) continue;
   input_waits_since_ = Time::max();
   if (input_.end() == recorded_.received || is_over(phase())) return Time::max();

@@ -44,6 +44,7 @@ struct Commons {
   Time now{};  // as of the Service's last call
   Time commit_due = Time::max();
   Time watch_due = Time::max();
+  Time behind_at{};  // as in Service::put_off_parking
   std::array<std::vector<Connection*>, kLines> lines{};
   uint64_t output_calls = 0;
   uint64_t written_bytes = 0;  // ever

@@ -71,6 +71,9 @@ class Service {
   void set_lease(Time until) { claims_.set_lease(until); }  // no successor starts before then
   // While an earlier owner may not know that it is deposed, the address is announced again and again.
   void set_contested(bool is_contested) { claims_.set_contested(is_contested); }
+  // The guest or its replicas are working off a backlog. Parked input is logged whole, beside the epoch that
+  // consumes it, so it would lengthen the queue that it waits in.
+  void put_off_parking(Time now) { commons_.behind_at = now; }
   Time tick(Time now);
 
   // From the kernel.
