@@ -10,7 +10,7 @@ namespace ccr::pacing {
 namespace {
 
 constexpr Duration kSampleInterval = 20ms;
-constexpr double kWaitingPart = 0.10;  // of its time, that the thread may spend waiting for a core
+constexpr double kWaitingPart = 0.12;  // of its time, that the thread may spend waiting for a core
 // Some machines are slow to wake a thread even with most cores free. Fewer epochs would gain little there.
 constexpr double kWaitingPartIfFree = 0.35;
 constexpr double kFreeBelow = 0.5;
