@@ -484,3 +484,39 @@ The longest wait of any client, in ms, from `bench/faults --seconds 2`. The vers
 | Either replica's host stalls for 200 ms | 201 to 202 | 16 to 25 |
 | A witness's disk stalls for 200 ms | 258 to 299 | 22 to 39 |
 | etcd's leader, or another gateway, freezes | 2 to 10 | 4 to 8 |
+
+## The rack on 58b28ca6
+
+This was before [parking was put off](parking.md), and with split lines behind gateways. Both versions ran under the later one's `bench/rack` and `ccr-load`, with seeds 311 to 313, and 321 to 323 for each second burst. Cells are the worst server's p99 in ms.
+
+| `bench/rack` with | 0.5.0, through gateways | By address | Through gateways | No replication | Target by address, as a share of 0.5.0 |
+|---|---|---|---|---|---|
+| **Twenty and `--burst`, for 60 s with 1 GiB** | 356, 401, 389 | **1,343†, 868†, 307** | | | 0.25 |
+| Its GB written to disk in that minute | 15.2, 14.0, 14.4 | 13.3, 13.2, 13.4 | | | 0.6 |
+| Twenty and `--burst` | 124, 133, 129, 90, 115, 91 | 168, 199, 219, 223, 180, 197 | 135, 215‡, 128 | 82, 72, 44 | 0.5 |
+| Twenty, steady | 24, 24, 23 | 23, 22, 20 | 26, 31‡, 25 | 2.0, 2.8, 1.7 | 0.4 |
+| Its typical reply | 12, 12, 9.8 | 10, 10, 9.0 | 15, 16‡, 15 | 0.5 | |
+| Twenty, witnesses on tmpfs | 22, 22, 21 | 14, 18, 12 | | | 0.25 |
+| Four | 3.3, 4.0, 3.2 | 3.3, 13, 2.9 | | | 0.5 |
+| One, on tmpfs | 0.40, 0.41, 0.35 | 0.88, 0.89, 0.78 | | | 0.7 |
+
+† It failed its check of 99.9% `protected`: a workload was `holding` for 0.11 or 0.17% of the run. ‡ The hypervisor took 8 to 13% of the CPU.
+
+## The full link on 0.5.0
+
+`bench/link --seconds 4`, in turn with 0.4.0, with witnesses on tmpfs. This machine's cores [run out before its link does](dense-guests.md#against-040).
+**Only `noise` had three runs.** The other rows rest on one.
+
+| Case | 0.4.0 | 0.5.0 | Target |
+|---|---|---|---|
+| `records`: MB/s of the mean guest; of the slowest | 131; 124 | 245; 177 | Missed: 300 each |
+| `noise`: % of the link used | 74, †, 75‡ | 80, 70‡, 83 | Missed: 94 |
+| Its shares differ by, in % | 12, †, 13‡ | 7, 12‡, 10 | Missed: 1 |
+| Its p99 from send to reply, in ms | 57, †, 71‡ | 52, 67‡, 48 | 50: met once |
+| `witnesses`: shares differ by, in % | 13 | 12 | Missed: 10 |
+| `neighbours`: the matchers' p99 in ms, alone; beside noise | 5.6; 37 | 5.3; 34 | Missed: twice |
+| `fill-rack`, in s | Not run | 13.7, and 8.4 in an earlier sitting | Missed: 7.6 |
+
+† It had a failover without a fault. ‡ The hypervisor took 8% of the CPU from 0.4.0's run, and 15% from 0.5.0's.
+
+Both versions' dense guests began to write once all were protected. `noise` and `neighbours` are of 2180b15d, and the others of a slightly earlier build.

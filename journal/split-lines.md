@@ -25,7 +25,7 @@ The primary packed 120 words a request, unpacked 80 of them again to find quotes
 
 Nothing in it knows FIX, but for the separator's place among the sixteen short letters.
 
-A host of 0.5.0 can become a replica at any time, and is then sent old entries. So only a workload whose record 0.5.0 cannot read has split lines: at first one with an address, and [then most new ones](#behind-gateways). Once 0.5.0 need not be served, `flat_form` can give them to all, and the writer of `0x86` can go.
+A host of 0.5.0 can become a replica at any time, and is then sent old entries. So only a workload with an address has split lines, since 0.5.0 cannot read its record. [Others had them for a while](#behind-gateways). Once 0.5.0 need not be served, `flat_form` can give them to all, and the writer of `0x86` can go.
 
 ## What it gains
 
@@ -82,12 +82,24 @@ The bytes fell to 0.73. The CPU hardly moved, and the p99s overlap.
 | Write them only while every replica is new | An old host can join at any time, or restore the workload, and then needs entries that are written already |
 | Code an entry anew for an old peer | Entries leave a host in five ways. And a host that goes back to 0.5.0 could not read its own log, though it counts as a disk |
 | A flag of `ccr create` | Safe, but hardly anybody would gain |
-| **`create` marks the spec if no listed host or gateway runs 0.5.0** | Chosen. 0.5.0 cannot read such a spec, and placement, notaries and `set` know that rule from addresses |
+| **`create` marks the spec if no listed host or gateway runs 0.5.0** | Built, in 59908d45. 0.5.0 cannot read such a spec, and placement, notaries and `set` know that rule from addresses |
 
 The price is that a daemon of 0.5.0 which joins later has no part in those workloads. Older workloads stay as they are, so an upgrade in place can still be undone.
 That was tried with the last release: a witness's host and a gateway went back to it, the workload got another witness and went on, and the next one to be created had the old form.
 
 `bench/account --guests 20 --gateways 2 --burst` sent 0.76 and 0.77 Gbit/s with split lines, against 1.05 without. The primary's and the standby's CPU did not change. A tenth of that machine's CPU was stolen, so its p99s say nothing, and one run of three failed its check of `protected` each way.
+
+**That was taken back before any release.** On a quiet machine the steady rack's typical reply had risen from 12 ms to 15.
+
+| Through gateways, in ms | Split lines | None | An older build |
+|---|---|---|---|
+| Typical reply, beside 9b280383 | 16.6, 14.6, 14.6 | 13.8, 12.8, 12.5 | 14.1, 12.4, 10.9 |
+| The same in another sitting, beside 59e814cd | 14.7, 14.7 | 12.8, 12.7 | 11.9, 11.7 |
+| The worst server in each burst | 143, 150, 131 | 176, 137, 150, 162 | 135, 141, 152 |
+| Epochs a second | 122 to 130 | 157 to 162 | 162 to 165 |
+
+They saved 14% of the link, and a fifth of the disk's bytes. But the tick settled a third longer, though the rack used no more CPU, and why is not known. The ration was not the cause.
+So they cost 2 ms and shut out 0.5.0, for nothing that a client sees. [The tick's aim](parking.md#the-ticks-aim) made up the rest.
 
 ## Other coders of the partial lines' words
 

@@ -21,7 +21,7 @@ Five runs of a minute, on 32 quiet vCPUs of AMD EPYC with one virtio disk and ex
 
 A slow disk starts no chain of repairs. Five matchers, which write about 64 MB/s, had their disk capped by a cgroup for 25 s, once at each rate. At 85 MB/s the worst p99 was 487 ms, and at 60 it was 12 s. Both stayed `protected` throughout, with no copy moved, and caught up once it was lifted.
 
-**So the run with 1,851 ms is only half explained.** It had no such counters, and nothing so bad came again. A worse spell would give its p99. But `holding` takes a replica that gets nowhere for 250 ms, or a lapsed lease, so its disk or its cores must also have stopped outright.
+**So the run with 1,851 ms is only half explained.** It had no such counters, and nothing so bad came again. A worse spell would give its p99. But `holding` takes a replica that gets nowhere for 250 ms, or a lapsed lease, so its disk or its cores must also have stopped outright. [The disk does, and parked input made it worse](parking.md).
 
 ## The roofline
 
