@@ -59,7 +59,7 @@ A server often takes over 15 ms to die, since it writes a report first (bug 6307
 | A second once, and then a respite that grows | Any backlog of 15 ms would use it up, in the end for a day |
 | **The same 256 turns in each 10 s, but they may be saved, up to 64 times** | Chosen. Frequent jobs cost what they did, and rare long work is waited for |
 
-The price is that a rare job of a spinner's own delays replies by up to a second, where it was 15 ms.
+The price is that a rare job of a spinner's own delays replies by a second or more, where it was 15 ms. With a job of 1.5 s in every 4, a tester saw one wait of 1.4 s, and then 30 ms at most, as before. Ten quiet minutes save up the next.
 
 At first 5 of 150 crashes behind such work still escaped, on crowded cores. Among a thousand turns, a few pass for waits, and each used up a round. Now steady work restores the rounds, and none of 360 escaped.
 

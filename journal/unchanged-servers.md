@@ -123,4 +123,4 @@ The scheduler had changed since these last ran. They ran on four crowded cores o
 
 `desk-day` also ran for half an hour with [saved turns](spinning.md#saving-up-turns), through 53 failovers, and for seven minutes once steady work restored the rounds, through 13. Both journals were exact. They missed 12,058 of 45 million datagrams, and 589 of 10.5 million.
 
-On those cores, a server that spins with `pause` and counts had 1.6 to 2.0 times the median of one that blocks, in nine runs of `spin-speed`. On 84052eb3 it had 1.3 to 2.3 times.
+On those cores, a server that spins with `pause` and counts had 1.6 to 2.2 times the median of one that blocks, in eleven runs of `spin-speed`. On 84052eb3 it had 1.3 to 2.3 times.
