@@ -198,7 +198,9 @@ def move(site, row):
 @a_round
 def backup(site, _row):
     began, file = time.time(), site.lab.dir / "kv.ccr"
-    if site.ccr("backup", "kv", file)[0] or site.ccr("create", "copy", "--port", 9009, "--from", file)[0]:
+    if site.ccr("backup", "kv", file)[0] or len(site.lab.hosts) == 3:  # `create` refuses a tight site
+        return
+    if site.ccr("create", "copy", "--port", 9009, "--from", file)[0]:
         return
     count, last = Kv(9009)("MGET", "n", "last")
     site.record("backup", began=began, count=int(count), previous=last.decode(), era=site.eras["kv"])
