@@ -50,6 +50,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [edge](edge.md): The load client and the gateway in a burst
 - [fewer-packets](fewer-packets.md): A burst's cores by role, and why shut windows, slices and other boosts did not move its p99
 - [the-bad-minute](the-bad-minute.md): Why one long run in two or three is far slower
+- [parking](parking.md): Parked input, why the rack was `holding`, and the tick's aim
 - [stalls-and-shares](stalls-and-shares.md): A stall is no narrow link
 - [replaying-lines](replaying-lines.md): Restores and verifies that keep lines as lines
 - [storage-in-the-simulator](storage-in-the-simulator.md): The shipped logs in the simulator

@@ -15,19 +15,16 @@ None of these has been shown to lose a reply or to give a wrong one. Each goes o
 | No restore within 30 s | Once, in `test_a_witness_that_restored_on_its_own_host…`, at a load of 120 | [Four notaries would explain it](crowds.md#a-restore-that-never-came), but only if the fifth host was silent for the whole test |
 | The black-box check "replicas are kept" fails | In one run of twelve of a link that collapses | An idle neighbour [sends no reminder](link-sharing.md#a-collapse-is-no-cut), or the way back is full too. The replica steps aside, and lags until [its backlog has crossed](bugs/bug-311-guest-outruns-a-laggard.md) |
 | A witness's host keeps over 12 MiB after its load has ended | Once, in `test_a_witness_shrinks_after_its_merges` | A link's large queues, which are now returned. It was not reproduced |
-| An archive names a gap, though no reply is missing | Once, in a rolling upgrade, while four hosts ran 0.5.0 | |
+| An archive names a gap, though no reply is missing | Once, in a rolling upgrade, while four hosts ran 0.5.0. No logs were kept | The first build of 0.5.0 keeps no prelude of a fill (bug 883), so entries without output can be missing |
 | `recover --as` refuses unless three hosts have room for a witness | While hosts were gone | It shares `create`'s check, which its dry run lacks |
 | Six silent deaths at once, and no takeover in 60 s while they stayed down | Once, in `bench/rack --burst --in-bursts --fault silent:6` | Three of a workload's five notaries were among them, in a cluster of one rack |
 | A wait of 10.6 s, and a needless failover | Once, in `bench/rack --guests 20 --burst --in-bursts --fault kill`, with 11% of the CPU stolen | Overload: its bursts with no death had a p99 of 1.6 s. No logs were kept |
-| With 1% loss, a client that sends 100 kB messages waits up to 2.5 s when a primary's whole machine dies | [Recall](recall.md) | Its own TCP's timers |
-| Workloads are `holding` for 0.1 to 0.2% of a rack's minute by address, which fails its check | Two runs of three, with a p99 of 868 and 1,343 ms, and an earlier one with 1,851. [A slow disk](the-bad-minute.md) alone leaves them `protected` | The disk or the cores stopped outright |
-| Through gateways, a steady rack's typical reply takes 15 ms, where 9b280383's took 11 to 12 | [Performance](../docs/performance.md) | Split lines, the ration or the links' shares |
+| With split lines behind gateways the tick settles a third longer, for the same CPU | [Split lines](split-lines.md#behind-gateways) | |
 | One guest's p99 by address is twice 0.5.0's through gateways | [Performance](../docs/performance.md) | |
 | A matcher's image grows by a third in an hour, ever more slowly | [The soak](soak.md) | Its history or its book, under the load's mix |
 | A `create --from` that its host refuses midway says only that the link was reset | Heavy writes, a disk of twice the image | The host's log has the cause |
 | Stretches of replies at 120 to 200 ms | ccr-kv with an address, 60 kB values, a disk of 230 MB, a crowded machine | Not traced; probably merges that slow the guest |
 | In `neighbours` the matchers' p99 rises from 0.8 to 6.5 ms | One run at a fifth of the scale, on twelve cores | |
-| 6% of a server's datagrams never arrive | Half an hour of `tests/ops/desk-day`, on two crowded cores | The receiver. Two runs of a minute lost under 0.05%, in failovers. It now prints the receiver's overflows |
 | One `create` of fifteen fails before its host hears of it | Once, seconds after [a fleet's first start](twenty-racks.md#the-rehearsals). The reason was not kept | |
 | etcd takes 2 to 4.4 cores a member for 6 s after a power cut | [Twenty racks](twenty-racks.md) | Nearly all slow calls [read the racks nearby](host-lists.md) |
 | Nothing is back 60 s after a power cut, and etcd elects all the while | Twice, with etcd and 105 hosts on three crowded cores. With three cores of its own, it took 2.6 s | |
@@ -38,9 +35,7 @@ None of these has been shown to lose a reply or to give a wrong one. Each goes o
 - `ccr cp --follow` ends if it starts during an outage, so its service must restart it.
 - `create --from` an archive decodes every reply, to skip the connections' changes (bug 2701). That has not been timed.
 - A restored primary keeps up to 8 MiB of log until its first release, which is not booked against `--memory`.
-- A workload that was created beside 0.5.0 never gets [split lines](split-lines.md), short of a backup and `create --from`.
 - A request that exactly fills its ration's window can still cost a server with a `main` one hold of 250 ms (bug 6401).
-- `ccr cp /proc/version NAME:X` writes an empty file, and `apply` calls a changed `env` a difference "in: file".
 - In a large fleet, a host that started under 46 s ago does not see a spare standby host beyond the next two racks, while those have room.
 - Many `set --survive rack` at once choose from the same stale loads, and so herd witnesses.
 - For a second after any late echo, a silent standby does not step aside, so its death can cost 500 ms.
@@ -56,11 +51,11 @@ None of these has been shown to lose a reply or to give a wrong one. Each goes o
 - A restart with a larger `--memory` kills a running child, such as Redis's BGSAVE, and fails. Its message asks for a larger `--memory`.
 - If a host dies while a copy ends, the message blames the program and suggests `signal TERM --force`.
 - A failed `dlsym` in a copy's ending fails a restart even with force, though it is most often a probe.
-- Two modules' hidden copies of a C++ inline variable may still merge, in silence, if one is in a library for LTO whose `.so` is stripped. So may hidden inline functions of one name, and weak C++ functions under LTO or `-ffunction-sections`. In a guest `--wrap` also catches libc's own calls, and a library's `-Wl,-init` is lost.
+- A library's archive knows nothing of its `.so`'s `--defsym`. Exported inline functions of one name that differ, which C++ forbids, may bind otherwise in a guest.
 - CMake's `INTERPROCEDURAL_OPTIMIZATION` fails to build a static library, since CMake takes `ccr-` for a toolchain's prefix. Setting `CMAKE_CXX_COMPILER_AR` and `CMAKE_CXX_COMPILER_RANLIB` gets round it.
 - `-Wl,--exclude-libs,libstdc++.a` leaves a program without a guest.
 - A `create` while the only other disk is away waits until it is back, but blames "no host has room for a witness", and `doctor` calls the cluster one of a single disk.
-- A host listens before it lists itself. If a witness's folder was moved to the other witness's disk, and its host cannot reach etcd, the primary counts two disks until it is listed.
+- If a witness's folder was moved to the other witness's disk, and its host cannot reach etcd, only the primary that named its restart knows. A successor counts two disks until that host is listed ([bug 7103](bugs/bug-7103-unlisted-host-counts-as-a-second-disk.md)).
 - A retired host stays in `known-hosts` for good, so an archiver that lacks log waits for it too, until `--accept-gap` or half a log limit.
 - `verify` compares only memory, so a replica whose held output differs passes.
 - A primary that was long cut off from its replicas, and goes on with no takeover, notices a gateway's death only 5 s later.

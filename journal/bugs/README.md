@@ -597,3 +597,11 @@ Each of these has a page, which says how far it is fixed:
 - [7102](bug-7102-store-passes-its-check-by-luck.md): a store that was caught out passed a later check by luck
 - [7501](bug-7501-archiver-exits-in-a-power-cut.md): an archiver that starts in a power cut exits
 - [7502](bug-7502-protected-while-the-guest-waits.md): an address was `protected` while its guest still waited after an outage
+- [7103](bug-7103-unlisted-host-counts-as-a-second-disk.md): a host that etcd did not list counted as a second disk
+- [7201](bug-7201-parked-input-feeds-a-slow-disk.md): parked input doubled the log's bytes just when the disk was behind
+- [7301](bug-7301-lost-packets-at-a-silent-death.md): on a network that loses packets, a silent death pauses an address's clients for over a second (open)
+- [7302](bug-7302-two-tests-raced-a-hosts-tick.md): two tests of restores raced a host's tick (in the tests)
+- [7401](bug-7401-archives-for-lto-merge-names.md): a static link merged names that the loader keeps apart
+- [7402](bug-7402-wrap-catches-libc.md): a guest's `--wrap` caught libc's own calls
+- [7403](bug-7403-link-flags-that-an-archive-lacks.md): `-init`, and a library's own `--wrap`, were lost
+- [7404](bug-7404-file-that-claims-to-be-empty.md): a file of `/proc` was copied as an empty one
