@@ -104,10 +104,15 @@ class ArchiveCommand : public ClusterCommand {
   // An archiver that starts in an outage must outwait it. Each use of the record asks the notaries again.
   static Result<protocol::Spec> spec_of(const Cluster& cluster, const std::string& name) {
     const std::optional<protocol::Lookup> stored = CCR_TRY(cluster.directory->find(name));
-    if (!stored || CCR_TRY(cluster.notaries->seal(*stored)).state != protocol::Lookup::State::kUnsealed)
-      return CCR_TRY(cluster.find(name)).spec;
-    spdlog::warn("{} waits for its notaries", name);
-    return stored->record.spec;
+    if (stored) {
+      const protocol::Lookup sealed = CCR_TRY(cluster.notaries->seal(*stored));
+      if (sealed.state == protocol::Lookup::State::kFound) return sealed.record.spec;
+      if (sealed.state == protocol::Lookup::State::kUnsealed) {
+        spdlog::warn("{} waits for its notaries", name);
+        return stored->record.spec;
+      }
+    }
+    return fail("there is no workload named {}", name);
   }
 
   Result<std::vector<protocol::Spec>> chosen(const Cluster& cluster) const {
