@@ -16,7 +16,7 @@
 The ten minutes did not get worse: the median server's longest wait in each 50 s lay between 246 and 369 ms, with the highest first.
 
 **Both runs failed the check for growth,** on one host that gained about 300 MiB. In the hour, its log shows it holding the struck workload's standby for half of the last third, since a workload waits longer after each move before it moves back. The other run's logs were not kept, but the size is an image's.
-A round now ends with `ccr rebalance`. Two matchers then passed for nine minutes with six failovers, and that host had 7, 8 and 9 MiB. Neither long run was repeated.
+A round now ends with `ccr rebalance`. Two matchers then passed for nine minutes with six failovers, and that host had 7, 8 and 9 MiB.
 
 **Two things were not flat.**
 
@@ -28,3 +28,28 @@ A round now ends with `ccr rebalance`. Two matchers then passed for nine minutes
 At 25,000 requests a second those two cores were full. A merge at niceness 10 then got so little of them that it throttled its guest for 40 s, and replies were 18 s late. A merge now gives way at each wake-up, but keeps its share.
 On a disk of the manual's size every merge is one for room, and such a witness did not wait for a primary that was renewing the other. It merged, at twice the CPU. It now waits while more than 64 MiB are at hand.
 Unit tests show both changes. What either gains in a rack was not timed.
+
+## Two matchers again, for 0.6.0
+
+    bench/rack --guests 2 --resident 256MiB --seconds S --soak EVERY --rate R --sized-disks --witness-dir tmpfs
+
+Both ran on three vCPUs of a Xeon, whose other 29 were full of compilers and tests. **No whole hour was run:** the first try failed, and left time for 42 minutes.
+
+| | 25,000 requests a second each, 84052eb3 | 15,000, with the fix of bug 6306 |
+|---|---|---|
+| Outcome | **Failed after 29 minutes** | Passed 42 minutes, and the check for growth |
+| Backups, and kills, freezes and silent deaths | 6 and 5 | 9 and 9 |
+| Wrong answers | None, but two requests had none in 20 s. The copies were not compared | None, and the copies were equal |
+| Failovers without a fault | 1 | None |
+| Worst server's p99, and longest wait, ms | 2,589 and 18,880 | 516 and **7,660** |
+| Disks in use at most, by thirds, GiB | | 4.1, 4.0, 3.7 |
+| etcd's database, MiB | | 2.1, 3.9, 3.9 |
+| Memory of the primary's host that was never struck, MiB | | 50, 56, 56 |
+
+**The first was overloaded.** Twelve seconds at that rate had taken 2.35 of the three cores, with no archive, renewal or merge, so the rate was a wrong guess. In the last 100 s both hosts logged that they were short of CPU, three renewals failed and became merges, and those throttled the guests.
+A primary's thread then waited 313 ms for a core, and its standby took over. The backlog had not cleared when the clients gave up. What tipped it at that minute was not found.
+Meanwhile the two primaries' hosts grew from 0.1 to 1.4 GiB together. After each earlier backlog they had shrunk again. Which queue that is, and where it ends, was not traced.
+
+**The second had two pauses of over a second,** of 7.7 and 1.8 s. The other seven were 183 to 399 ms. In the longer one the standby took over after 148 ms of silence. The other matcher waited 2.5 s too, and the fills took three times as long as in the other. That points to a lack of CPU, and does not prove it.
+
+**Two things still rose, within the check's limits.** The standby's host had 623, 705 and 779 MiB, while the first matcher's image grew from 279 to 355. Each of etcd's members had about 36, 45 and 52 MiB.
