@@ -166,6 +166,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [fault-runs](fault-runs.md): Faults on real processes
 - [independent-check](independent-check.md): The black-box check of the promises
 - [release-check-of-0.6](release-check-of-0.6.md): Stored formats, the rolling upgrade and the package, tried independently
+- [promises-of-0.6](promises-of-0.6.md): What 0.6.0 newly promises, and the black box's runs, by address too
 - [promises-of-0.5](promises-of-0.5.md): Each promise of 0.5.0, and what checks it
 - [faults-at-the-features](faults-at-the-features.md): Independent faults at upgrades, backups, the archive, `fork` and `set`, and which parser has which fuzzer
 - [reading-the-core](reading-the-core.md): An independent reading of the core
