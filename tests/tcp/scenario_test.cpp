@@ -312,6 +312,19 @@ TEST_F(Scenario, AClosedConnectionWhosePeerStaysIsResetInTheEnd) {
   EXPECT_TRUE(world.checkpoint.table.records().empty());
 }
 
+TEST_F(Scenario, APeerThatMissedTheLastAckGetsAnother) {
+  ModelPeer& peer = connect_and_stay(kShortPort, kShortBytes);
+  ASSERT_TRUE(world.run_until([&] { return peer.tcp && peer.tcp->has_fin(); }, 2s));
+  peer.habits.shuts_down_from = world.now();
+  ASSERT_TRUE(world.run_until([&] { return peer.has_shut_down; }, 1s));
+  world.conditions.loss_percent = 100;  // its FIN is under way
+  world.run_for(1s);
+  ASSERT_FALSE(peer.is_done());
+  world.conditions.loss_percent = 0;
+  ASSERT_TRUE(world.run_until([&] { return peer.is_done(); }, 3s));
+  EXPECT_EQ(peer.tcp->state(), State::kClosed);
+}
+
 TEST_F(Scenario, APeerThatGoesOnWritingAfterTheCloseIsReset) {
   const ModelPeer& peer = connect_and_stay(kShortPort, 1'000'000, {.message = 1000, .interval = 100ms});
   world.run_for(4s);
