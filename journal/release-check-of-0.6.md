@@ -55,3 +55,17 @@ What the runs showed of the manual:
 | The packer of sorted lines | It reorders lines of two moments | An entry is one chunk, and a chunk has the lines of one moment |
 | Errors' kinds | A failed check of a page loses its kind when it is wrapped | It is not wrapped on its way |
 | Links' shares, the ration, a starved primary, host lists | | Only read. None decides what is released |
+
+## After the last fixes
+
+The changes to `src` from 84052eb3 to b1119856 were read. On ace1401a the upgrade from 59e814cd passed again, with waits of 100 ms at most while the script ran. So did a run back and forth, and the package's.
+
+| Change | Tried | Found |
+|---|---|---|
+| A fill waits for its log (bug 6601) | 28 moves of a witness under heavy writes, 24 of them with the primary or all hosts killed near the fill's end | Every value was right |
+| | A fill of 59e814cd whose log was cut below its blocks | The new host refuses it, and removes it a second later |
+| | Folders of 0.4.0 and 59e814cd, from just after their own resize and upgrade | They open whole |
+| A spinner saves up turns | One with a job of its own every 4 s | Replies waited 1.43 s once, where they had waited 30 ms |
+
+**Not traced.** On six crowded cores, four matchers by address had waits of 2.8 and 3.1 s in two of five runs of ace1401a. Each came while a witness was filled after a death, and other replies went on meanwhile.
+The other three runs stayed under 0.51 s, and four of 84052eb3 had 0.37 to 1.46 s. The crowd changed from run to run, so that shows no regression. Input is now parked later, so a client's own timer may back off further; that was not checked.
