@@ -634,3 +634,37 @@ A model that wrote none of them read each changed or deleted test.
 ## A thread that was stopped
 
 `test_a_thread_that_was_committed_on_its_way_to_a_crash_is_stopped` went with its rule, which no release had: see [bug 1242](bugs/bug-1242-full-heap-stops-a-thread.md). Its case is open bug 840 again.
+
+## The final check of 0.6.0: from 84052eb3
+
+A model that wrote none of these changes read them. It ran only the libraries' cases.
+
+### As strict, or following a fix
+
+| Test | Change | Verdict |
+|---|---|---|
+| The tests of `tests/system`, bug 6103's script and the black box's `stopgap-*` that lack a third disk | They wait for "a third disk has room" instead of `protected` | The old ones demanded bug 6306. That reason comes after every other but the racks', so all else is still demanded. No limit changed |
+| The same `stopgap-*` | They end by giving the room back | As strict: the recovery must first succeed without it, and `verify` too |
+| `disks-fail-one-by-one-stalled` | It demands silence, and no longer that the standby's disk is recorded | One disk works then, and W6 forbids both a reply and that record. `second-disk-returns` has the move. Its later wait for `holding` is now met at once |
+| The judge's "same connection", and the forced loss that it must catch | An address has a rule of its own, and a fork also spoils datagrams | Nothing changed for gateways. Only a forced recovery excuses an address |
+| `PowerLoss` and its driver | A fill ends on a thread of its own. The exit for bug 6601 is gone | Stricter: every life now runs. The 20 ms only let a fill get ahead, and no demand rests on them |
+| `Bug1201ForceExtends…`, `AWitnessWhoseLogEndsBeforeItsFill…` | Such a witness is refused, and no longer extended | The old ones demanded bug 6601. A witness that went back still needs force |
+| `MemoryBudget.ALargeProgram…` | It waits up to a minute for the count to reach 0 | The test was wrong: an image counts while it lives, and the headroom's thread may hold it. A leak still fails |
+| `test_the_last_witness_goes_on…` | It waits until no resync counts | As strict: its bug counted a failed replica for good |
+| `test_a_standby_whose_disk_has_died…` | The spares are drained until the kill, there are two more notaries, and it ends on two disks | The standby can no longer escape its dead disk. Only two disks live, and the test now names both witnesses |
+| `test_a_witness_whose_disk_filled…` | It first waits for the witness's failure | Stricter |
+| `Spinning`, three libraries' cases for LTO | A shared helper. Programs that were refused must now answer alike | Stricter |
+| `test_cut_short*`, and two deleted tests of split lines | Records without an address have format 2 again | They went with 59908d45, which no release had |
+| The record's `start`, `feature_soak` | A host starts once, and an option has a default | Faults of the harness. No demand changed |
+
+### Weaker
+
+| Test | Verdict | The mend |
+|---|---|---|
+| The record's "protection returns" | It accepts the lack of a third disk without `--tight` too. On five hosts with room, a false report of that would pass | In `Site.look`, accept it only on a tight site |
+| The record's `backup`, with `--tight` | Only the command's success is checked, and no longer the file's contents | Keep the files, and restore them at the end, once the standby's host has room again |
+| Bug 6307's script | Its old trigger is fixed, and is now its control, which is right. But only the loop that counts is expected to fail, and not a job of over a second, nor frequent long jobs | A case for each |
+| `weak` and `weak-lto` | The library takes the function's address, and no longer calls it. Only Clang with LTO needed that | Keep the call in `weak`, and add the old `weak-lto` for Clang to those that answer alike |
+
+The last hides no fault. On 55ad92ed the old sources, and a variant whose answer depends on the call, were refused with GCC, and with Clang without LTO. With Clang and LTO, the guest gave the plain program's answers.
+`lto-constructors` leaves out the third constructor, which the two compilers order differently. With it, each guest still gave its plain program's order.
