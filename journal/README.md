@@ -171,6 +171,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [faults-at-the-features](faults-at-the-features.md): Independent faults at upgrades, backups, the archive, `fork` and `set`, and which parser has which fuzzer
 - [reading-the-core](reading-the-core.md): An independent reading of the core
 - [old-bugs-on-0.6](old-bugs-on-0.6.md): The scripts of 281 earlier bugs on this release, and the last record, storm and soaks
+- [a-new-user](a-new-user.md): A model protects an order server by the manual alone
 - [test-review](test-review.md): Reviews of changed tests, and of the fault handler
 - [leads](leads.md): Suspicions that are not yet traced
 - [ci](ci.md): Tests that failed on a busy machine, and the time of `.ci/run`

@@ -666,5 +666,5 @@ A model that wrote none of these changes read them. It ran only the libraries' c
 | Bug 6307's script | Its old trigger is fixed, and is now its control, which is right. But only the loop that counts is expected to fail, and not a job of over a second, nor frequent long jobs | A case for each |
 | `weak` and `weak-lto` | The library takes the function's address, and no longer calls it. Only Clang with LTO needed that | Keep the call in `weak`, and add the old `weak-lto` for Clang to those that answer alike |
 
-The last hides no fault. On 55ad92ed the old sources, and a variant whose answer depends on the call, were refused with GCC, and with Clang without LTO. With Clang and LTO, the guest gave the plain program's answers.
+The first is mended, and `weak` calls the function again. The last hides no fault. On 55ad92ed the old sources, and a variant whose answer depends on the call, were refused with GCC, and with Clang without LTO. With Clang and LTO, the guest gave the plain program's answers.
 `lto-constructors` leaves out the third constructor, which the two compilers order differently. With it, each guest still gave its plain program's order.

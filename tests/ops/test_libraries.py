@@ -67,7 +67,8 @@ VERSIONS = """echo 'ONE { *; };' >one; echo 'TWO { *; };' >two
     ONE=-Wl,--version-script=one TWO=-Wl,--version-script=two MORE='10 * rate() +';"""
 WEAK = """library fees "int other() { return 0; } int fee() { return 2; } $MORE"
     program "$WEAK int fee() { return 1; } int other(); int answer() { return fee() + other(); }" -lfees"""
-CALLED = "MORE='| int fee(); int (*later)() = fee;';"
+CALLED = "MORE='| int fee(); int twice() { return 2 * fee(); }';"
+POINTED_TO = "MORE='| int fee(); int (*later)() = fee;';"
 LOOK_UP = r"""library fees "int tax() { return 2; } | int fee() { return 0; } __thread int local;"
     program '#include <dlfcn.h>
         int fee(); int own() { return 1; }
@@ -186,7 +187,7 @@ NEWER = "eval $FEES; echo 'int fee() { return 2; }' >new.c; mkdir new; $CC -fPIC
 CLASH = "multiple definition of `rate"
 REFUSED = {
     "weak": (CALLED + WEAK, "name fee is defined twice"),
-    "weak-lto": (LTO + CALLED + WEAK, "name fee is defined twice"),
+    "weak-lto": (LTO + POINTED_TO + WEAK, "name fee is defined twice"),
     "weak-beside-libc": (
         """program "$WEAK int getopt(int count, char* const* words, const char* letters) { return 7; }
             int getopt_long(); void* kept = getopt_long; int answer() { return getopt(0, 0, 0); }" """,

@@ -198,7 +198,7 @@ def move(site, row):
 @a_round
 def backup(site, _row):
     began, file = time.time(), site.lab.dir / "kv.ccr"
-    if site.ccr("backup", "kv", file)[0] or len(site.lab.hosts) == 3:  # `create` refuses a tight site
+    if site.ccr("backup", "kv", file)[0] or site.is_tight:  # `create` refuses a tight site
         return
     if site.ccr("create", "copy", "--port", 9009, "--from", file)[0]:
         return

@@ -22,7 +22,7 @@ class Site:
     def __init__(self, lab, out, is_tight):
         self.lab, self.record, self.hosts = lab, Record(out / "record.jsonl"), lab.hosts + lab.notaries
         self.bits = {name: 2 << i for i, name in enumerate(lab.processes)}
-        self.eras, self.rows = dict.fromkeys(PORTS, 0), {}
+        self.eras, self.rows, self.is_tight = dict.fromkeys(PORTS, 0), {}, is_tight
         self.may_connect, self.wake = threading.Event(), threading.Event()
         self.may_connect.set()
         lab.kill(*lab.processes)
@@ -84,7 +84,8 @@ class Site:
         keys = "state", "reason", "primary", "standby", "witness", "witnesses", "awaited", "notaries"
         self.rows = {name: {key: row.get(key) for key in keys} for name, row in rows.items()}
         self.record("status", began=began, away=list(away), rows=self.rows)
-        return all(is_replicated(row) for row in self.rows.values())
+        return all(is_replicated(row) if self.is_tight else row["state"] == "protected"
+                   for row in self.rows.values())
 
     def settle(self):
         """Waits for `protected`, with a plain `recover` for what stays down."""
