@@ -11,9 +11,9 @@ Names in `code` are scenarios. **None** means that no record of this check looke
 | 1 | No reply is lost, and each byte arrives once, with no gateway to remember any | The judge, in every scenario by address |
 | 2 | A guest resumes only from a whole epoch | The judge's hashes, and `verify` |
 | 3 | One host's output reaches clients, though a deposed primary can still talk to them | `lose-primary`, `primary-cut-from-replicas`, `live-primary-is-deposed-*`, `deaf-*`, `chaos-*` |
-| 4 | A short link makes replies late, never wrong | `slow-switchover-*`, `slow-drain-*`, `during-resync-*` |
+| 4 | A short link makes replies late, never wrong | `narrow-link-*`, `short-alone-*`, `short-and-lost-*`, `slow-drain-*` |
 | 5 | `protected` means that replies flow, and that every replica is there | The judge. **Broken for 500 ms after each outage:** bug 7502, now fixed |
-| 6 | Any one machine's death costs under a second, on the same connection | `lose-*`, `blips-*`, `primary-dies-as-soon-as-protected` |
+| 6 | Any one machine's death costs under a second, on the same connection | `lose-*`, `blips-*`, `primary-dies-as-soon-as-protected`. **Broken behind a full link:** bug 7503 |
 
 ## Addresses
 
@@ -57,3 +57,43 @@ Names in `code` are scenarios. **None** means that no record of this check looke
 | 32 | The matcher keeps time priority, is closed by default, and refuses what it would not honour | None. `trader-misses-fills` checks only its fills |
 | 33 | Of two commands that contradict each other, one fails | None |
 | 34 | A witness runs in three times its compressed image plus 512 MiB. A host's `--memory` counts all that it holds | None |
+
+## The runs
+
+No record shows a lost reply, a wrong answer, or a datagram of a lost state. The exception is the scenario that forces a loss on purpose, where the judge saw it each time.
+A build that sent datagrams before their release was caught, by 18 of them in `lose-primary`.
+
+The first runs shared eight cores among up to eight clusters. The last had twenty on 32 cores, and eight for the timed scenarios. Runs by address had `--publish`, but for the last row.
+
+| Commit | Clients came | Scenarios | Passed | Replies |
+|---|---|---|---|---|
+| 84052eb3 | Through gateways | All 361 that there were, with a28c0cb3 and 0.4.0 as the old releases | 351 | 4.9 million |
+| 84052eb3 | By address | 208 | 203 | 3.8 million |
+| Its tree, with the `ccr` of 707bfa69 or of b1119856 | By address | 28, mostly of short links and stopgap logs | 27 | 0.5 million |
+| The same | Through gateways | 7 with `--publish`, and 4 upgrades from 59e814cd | 10 | 0.3 million |
+| **681b2020,** after the last fixes | Through gateways | The 8 that had failed on time | 7 | 0.1 million |
+| **681b2020** | Through gateways, with `--publish` | 189 of 383, those for promises 1 to 3 first | 188 | 3.3 million |
+| **681b2020** | By address | 191 | 188 | 3.6 million |
+| **681b2020** | By address | `upgrade-hosts-drained`, from itself | 1 | 51,000 |
+
+In the last runs, the longest wait where a second is promised was 0.93 s by address and 0.56 s through gateways. Both were for a primary that hears nothing.
+
+**Not run on 681b2020:** nearly all scenarios of short links, stalls, clocks, renamed hosts, memory that rots, faults in backups and restores, and 0.4.0's disks. Of the upgrades from 59e814cd, one ran.
+136 scenarios have never run by address. Some of those are about gateways or old releases.
+
+## The failures
+
+| Scenario | Where | Cause |
+|---|---|---|
+| `power-fails-in-a-takeover-*` | By address, 84052eb3 | [Bug 7502](bugs/bug-7502-protected-while-the-guest-waits.md). They pass on 681b2020 |
+| `medley-of-a-server-5` | Both ways, and after a first fix | [Bug 7501](bugs/bug-7501-archiver-exits-in-a-power-cut.md). It passes on 681b2020 |
+| `full-and-lost-standby-primary` | By address, five times of five | [Bug 7503](bugs/bug-7503-long-turns-at-an-address.md), **open:** it breaks promise 6 |
+| `short-shared-2mbit-5ms` | 84052eb3 and 681b2020 | Bug 47, **open.** A connection heard nothing for 5.2 s, and on the quiet machine for 6.5 |
+| `medley-of-a-server-3` | By address, 681b2020 | **A limit of the archive.** Power failed just after a resize, so its first base was of 9 s later. `--until` refused a time between, and named the moments on each side. The trail was whole, and later moments were restored |
+| `home-disk-full` | Both ways, 681b2020 | **Its demand is stale, and has not been replaced.** The witness moved, but two disks with room are no longer `protected` (bug 6306). It should wait for the reason `a third disk has room` |
+| `disks-fail-one-by-one-stalled` | 84052eb3, twice | It wanted a new witness recorded beside one working disk, which rule W6 forbids. It now demands that no reply comes, and `second-disk-returns` that they resume |
+| `guest-misbehaves`, `short-again-and-again-1`, two of `small-share-*`, three of `enough-share-*` | 84052eb3 | Probably the cores, which were full: all seven passed with four cores each, on 681b2020. `pauses.txt` shows no stall of the machine, so that is not proven |
+| `upgrade-hosts-drained` | By address, 681b2020 | The check's own mistake. It began with 84052eb3, whose records had a field that was dropped before the release |
+| `rack-is-frozen`, `journal-is-followed-without-all` | Their first runs | The new scenarios were wrong. One allowed 30 s for a move back whose wait had doubled twice. The other started its follower amid the outage |
+
+`home-disk-stalled` passed, which may itself be a fault: the state was `protected` while the only third disk was stalled, though a full one ends that. No host was then lost, so the effect was not seen.
