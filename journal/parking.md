@@ -56,6 +56,17 @@ Through gateways, with no split lines, a steady rack's typical reply still took 
 
 Bursts were the same at 10 and 12%, both ways. 15% would take the slack that a slow disk needs. Four guests had 3.8 and 5.7 ms in one run each, which is within that row's usual spread.
 
+## Whole runs
+
+[The manual](../docs/performance.md) has b57b7324 in turn with 59e814cd. Two minutes of three passed their checks, both ways, and so did 59e814cd's.
+In the other round the hypervisor took 8 to 20% of the CPU, and all three failed. In the two runs through gateways the disk all but stopped, at 3 and 4 MB/s. By address it wrote steadily during the hold, so there it was most likely the cores.
+
+Neither passing minute by address met the slow disk, so the fix's gain there rests on the capped runs. Through gateways, the one undisturbed minute had 182 ms against 131 and 150. The tick's new aim is the first suspect, though short bursts did not show it.
+
+A kill in a burst paused clients for 2.2 s once, with 13% of the CPU stolen. The other servers' waited as long. It was not traced.
+
+The manual's picture was drawn by `harness.plot.draw` from that sitting's series, rounded to whole ms, with one label for the second burst and its kill.
+
 ## What is left
 
 A profile of 160 ms of a burst, in cores. Both fill the machine.
