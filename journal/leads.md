@@ -23,6 +23,7 @@ None of these has been shown to lose a reply or to give a wrong one. Each goes o
 | `status` blames "one callback" for input that waits | While a guest waited in mid-epoch for a second disk, which `status` also said | `WaitWatch` takes the blocked guest for busy |
 | A needless failover, 20 s without an answer, and primaries' hosts that grow from 0.1 to 1.4 GiB; in another run a pause of 7.7 s | [Two soaks](soak.md) of two matchers on three crowded cores | Waits for a core. The growth is not traced |
 | Waits of 2.8 and 3.1 s at an address, while a witness was filled after a death | Two runs of five of [the release check](release-check-of-0.6.md), on crowded cores | The cores, or [later parking](parking.md), which lets a client's timer back off |
+| `protected` stands while the only third disk is stalled | `home-disk-stalled` | The test for a new witness's room counts bytes, and not whether the disk works |
 | One guest's p99 by address is twice 0.5.0's through gateways | [Performance](../docs/performance.md) | |
 | A matcher's image grows by a third in an hour, ever more slowly | [The soak](soak.md) | Its history or its book, under the load's mix |
 | A `create --from` that its host refuses midway says only that the link was reset | Heavy writes, a disk of twice the image | The host's log has the cause |

@@ -251,10 +251,16 @@ def copies_are_cut_from(lab, whom):
 def home_disk(lab, way):
     primary = lab.settle()[0]
     lab.mark.phase(f"the primary's disk {way}")
+
+    def is_mended(each):  # a full disk leaves no room for another witness
+        if way == "full":
+            return each["reason"].endswith("a third disk has room")
+        return each["state"] == "protected"
+
     with (lab.full_disk if way == "full" else lab.stalled_disk)(primary):
         lab.await_report(
             "a witness without a disk is replaced",
-            lambda each: each["state"] == "protected" and primary not in each["witnesses"],
+            lambda each: is_mended(each) and primary not in each["witnesses"],
         )
         sleep(OUTLAST_S)
 
