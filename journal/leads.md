@@ -24,6 +24,8 @@ None of these has been shown to lose a reply or to give a wrong one. Each goes o
 | A needless failover, 20 s without an answer, and primaries' hosts that grow from 0.1 to 1.4 GiB; in another run a pause of 7.7 s | [Two soaks](soak.md) of two matchers on three crowded cores | Waits for a core. The growth is not traced |
 | Waits of 2.8 and 3.1 s at an address, while a witness was filled after a death | Two runs of five of [the release check](release-check-of-0.6.md), on crowded cores | The cores, or [later parking](parking.md), which lets a client's timer back off |
 | `protected` stands while the only third disk is stalled | `home-disk-stalled` | The test for a new witness's room counts bytes, and not whether the disk works |
+| Through gateways, an undisturbed minute had a p99 of 182 ms, against 0.5.0's 131 and 150 | [One run](parking.md#whole-runs) | The tick's aim of 12% |
+| A pause of 2.2 s for all twenty servers | Once, at a kill in a burst, with 13% of the CPU stolen | Overload, or [parking that is put off](parking.md). Six deaths in [a quiet soak](soak.md#twenty-matchers-for-060) cost 0.3 s at most |
 | One guest's p99 by address is twice 0.5.0's through gateways | [Performance](../docs/performance.md) | |
 | A matcher's image grows by a third in an hour, ever more slowly | [The soak](soak.md) | Its history or its book, under the load's mix |
 | A `create --from` that its host refuses midway says only that the link was reset | Heavy writes, a disk of twice the image | The host's log has the cause |
@@ -78,4 +80,5 @@ None of these has been shown to lose a reply or to give a wrong one. Each goes o
 - The fault "no descriptors" of `tests/record` was not run on this version: it needs `CAP_SYS_RESOURCE`.
 - With `--tight`, `tests/record` restores no backup, since `create` refuses such a site.
 - Bug 6307's expected failure shows only the loop that counts, and no job of over a second, nor frequent long jobs.
+- The mutation `restart-a-crashing-guest-at-once` takes minutes to fail, since the simulator's observer goes through all terms for each note.
 - Bug 1268, and the race at the end of bug 1261, have no test.

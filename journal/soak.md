@@ -53,3 +53,21 @@ Meanwhile the two primaries' hosts grew from 0.1 to 1.4 GiB together. After each
 **The second had two pauses of over a second,** of 7.7 and 1.8 s. The other seven were 183 to 399 ms. In the longer one the standby took over after 148 ms of silence. The other matcher waited 2.5 s too, and the fills took three times as long as in the other. That points to a lack of CPU, and does not prove it.
 
 **Two things still rose, within the check's limits.** The standby's host had 623, 705 and 779 MiB, while the first matcher's image grew from 279 to 355. Each of etcd's members had about 36, 45 and 52 MiB.
+
+## Twenty matchers, for 0.6.0
+
+    bench/rack --guests 20 --resident 256MiB --burst --seconds 600 --soak 100 --sized-disks --witness-dir tmpfs
+
+One run of 681b2020 by address, on 32 vCPUs of a Xeon, with 0.3% of them stolen on average. Compilers ran at idle priority for its first minute and a half. **It passed, and so did its check for growth.**
+
+| | |
+|---|---|
+| Answers | 336 million, all right. Every copy was equal |
+| Worst server's p99, and longest wait | 91 and 307 ms, the load client's own lateness included |
+| Pauses of two kills, two freezes and two silent deaths | 148 and 196; 202 and 282; 307 and 254 ms |
+| All protected again after | 1.3 to 2.8 s |
+| Memory of all processes, by thirds | 6.8, 7.4, 7.8 GiB |
+| Disks in use | 19.5, 20.1, 20.5 GiB |
+| etcd's database | 5, 13, 21 MiB |
+
+So nothing is quite flat in ten minutes. Memory and disks rose slowly, as the matchers' images do, and etcd had not yet reached a compaction. The witnesses were in memory, so this p99 says nothing of a disk.
