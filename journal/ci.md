@@ -77,3 +77,14 @@ At 49 minutes, a failure left no time to mend it. `.ci/run` is now the linters a
 
 They were tried on three files of the hosts' code, with the standard library, fmt, spdlog and JSON precompiled. Each took 15 to 22% less time: 3.2 s for 3.7, 15 for 19, and 17 for 20.
 Most of the parsing is of ccr's own headers and of the templates that they instantiate. That is a minute of the gate at best, for three files of 130 MB and a list of folders to keep, so they were left out.
+
+## The deep checks of 0.6.0
+
+`.ci/run deep` was not run in one piece. Beside other tests it got under a fifth of the cores, and its first sanitizer's build took 46 minutes. So its stages ran one by one, several of them side by side.
+
+| Stage | Commit | Outcome |
+|---|---|---|
+| ASan with UBSan, TSan and the fuzzers: unit tests, the simulator and clusters | The sources of 681b2020 | All passed |
+| The open bugs | The same | Each failed as expected, and each control passed |
+| All 268 mutations | 84052eb3 | One was not caught: no peer of the TCP model ever missed its last ACK. A new scenario catches it |
+| The twelve mutations of files that changed later | The sources of 681b2020 | All caught |

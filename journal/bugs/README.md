@@ -605,4 +605,4 @@ Each of these has a page, which says how far it is fixed:
 - [7402](bug-7402-wrap-catches-libc.md): a guest's `--wrap` caught libc's own calls
 - [7403](bug-7403-link-flags-that-an-archive-lacks.md): `-init`, and a library's own `--wrap`, were lost
 - [7404](bug-7404-file-that-claims-to-be-empty.md): a file of `/proc` was copied as an empty one
-- [7503](bug-7503-long-turns-at-an-address.md): behind a full link, a failover silences some of an address's clients for over a second
+- [7503](bug-7503-long-turns-at-an-address.md): behind a full link, a failover silences some of an address's clients for over a second (open)
