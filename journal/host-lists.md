@@ -92,3 +92,21 @@ The rest is the notaries' beats, with about 40, and the steps that chores hand t
 ## The settings of 0.6.0
 
 Each process keeps the lists of hosts that it has read, and asks etcd only for what has changed. Over N = 50, a host reads its own rack and the next two or so, and the whole fleet only as a last resort. For a while after its start, 46 s at N = 820, it makes do with any room in those racks. A gateway with `--rack` reads only its racks' records.
+
+## On 0.6.0
+
+    bench/many-hosts restart --like-a-fleet --etcd-cores 6 --hosts 420 --racks 20 --workloads 400 --gateways 1 --parallel 48 --clients 50 --pause 5
+
+These are power cuts of 681b2020's sources, on 32 vCPUs. The first run had the cases `idle report kill-standby` before it.
+
+| Machine | CPU stolen | Longest wait | All protected | etcd's core-seconds | Calls | Elections |
+|---|--:|--:|--:|--:|--:|--:|
+| EPYC | 12% | **106 s** | 147 s | 486 | 410,000 | **48** |
+| Xeon | 1.4% | 4.3 s | 10 s | 41 | 33,000 | 0 |
+| Xeon | 2.4% | 5.4 s | 11 s | 44 | 34,000 | 0 |
+| Xeon | 0.5% | 4.2 s | 10 s | 35 | 32,000 | 0 |
+
+Even the good runs fill etcd's six cores for some seconds. So the bad one was probably an overload that fed itself, once etcd had less CPU. That was not traced.
+In the first run etcd took 0.4 core at rest, and `ccr status --json` 0.24 s.
+
+**2,000 workloads on 1,000 hosts failed twice,** while the workloads were created. The machine ran out of its 32,768 thread ids, and nearly out of cores, so that size still needs separate machines.
