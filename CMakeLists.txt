@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(ccr VERSION 0.6.0 LANGUAGES C CXX)
+project(ccr VERSION 0.7.0 LANGUAGES C CXX)
 
 option(CCR_HOST "Build the ccr command and its guests, and not only the guests' runtime" ${PROJECT_IS_TOP_LEVEL})
 option(CCR_DEVELOPMENT "Build the tests, benchmarks and experiments" ${PROJECT_IS_TOP_LEVEL})
