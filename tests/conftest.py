@@ -3,6 +3,7 @@
 import os
 import re
 import shutil
+import subprocess
 import sys
 from contextlib import ExitStack
 from pathlib import Path
@@ -29,6 +30,27 @@ def scope(tmp_path):
     """Unwinds while tmp_path is still there."""
     with ExitStack() as stack:
         yield stack
+
+
+@pytest.fixture(scope="session")
+def lab_bin(binaries, tmp_path_factory):
+    prefix = tmp_path_factory.mktemp("installed")
+    subprocess.run(["cmake", "--install", binaries.parent, "--prefix", prefix], check=True)
+    return prefix / "bin"
+
+
+@pytest.fixture
+def play(lab_bin, tmp_path):
+    """Plays a bug's script. Returns what that says of its bug, or None if the bug did not show."""
+
+    def verdict_of(script, *flags):
+        argv = [ROOT / "tests/lab/play", lab_bin, script, "--logs", tmp_path, *flags]
+        verdict = subprocess.run(argv, stdout=subprocess.PIPE, text=True).stdout.partition("\n")[0]
+        output = (tmp_path / f"{script.stem}.log").read_text(errors="replace")
+        assert verdict.startswith(("BUG", "passes")), f"the script broke, and showed nothing:\n{output}"
+        return verdict if verdict.startswith("BUG") else None
+
+    return verdict_of
 
 
 @pytest.hookimpl(hookwrapper=True)

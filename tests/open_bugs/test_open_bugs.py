@@ -1,13 +1,9 @@
-"""Plays each script here, and expects it to show its bug. See README.md."""
+"""Plays each script here, and expects it to show its bug. See ../lab/README.md."""
 
-import os
 import re
-import subprocess
-import sys
 from pathlib import Path
 
 import pytest
-from harness.processes import run
 
 HERE = Path(__file__).parent
 SCRIPTS = sorted(HERE.glob("bug_*.py"))
@@ -19,42 +15,17 @@ class BugShowed(Exception):
     pass
 
 
-@pytest.fixture(scope="session")
-def installed(binaries, tmp_path_factory):
-    assert os.geteuid() == 0, "network namespaces and mounts need root"
-    prefix = tmp_path_factory.mktemp("installed")
-    run(["cmake", "--install", binaries.parent, "--prefix", prefix])
-    return prefix / "bin"
-
-
-def play(installed, script, folder, *flags):
-    """Returns what the script says of its bug, or None if that did not show."""
-    with open(folder / "output", "w+", errors="replace") as output:
-        subprocess.run(
-            ["timeout", "--kill-after=20", "300", sys.executable, script, *flags],
-            env={**os.environ, "CCR_BIN": str(installed)},
-            stdin=subprocess.DEVNULL,
-            stdout=output,
-            stderr=output,
-        )
-        output.seek(0)
-        text = output.read().strip()
-    verdict = text.rpartition("\n")[2]
-    assert verdict.startswith(("BUG", "no bug")), f"the script broke, and showed nothing:\n{text}"
-    return verdict if verdict.startswith("BUG") else None
-
-
 @pytest.mark.xfail(raises=BugShowed, strict=True, reason="an open bug")
 @each_script
-def test_the_promise_holds(installed, script, tmp_path):
+def test_the_promise_holds(play, script):
     for _ in range(TRIES):
-        if verdict := play(installed, script, tmp_path):
+        if verdict := play(play, script):
             raise BugShowed(verdict)
 
 
 @each_script
-def test_it_holds_without_the_trigger(installed, script, tmp_path):
-    assert not all(play(installed, script, tmp_path, "--control") for _ in range(TRIES))
+def test_it_holds_without_the_trigger(play, script):
+    assert not all(play(script, "--control") for _ in range(TRIES))
 
 
 def test_the_readme_lists_exactly_these_bugs():
@@ -63,5 +34,6 @@ def test_the_readme_lists_exactly_these_bugs():
         shown |= set(map(int, re.findall(r"OpenBug(?:, Number)?(\d+)", source.read_text())))
     readme = (HERE.parents[1] / "README.md").read_text()
     section = readme.partition("## Known issues")[2].partition("\n## ")[0]
-    numbers = " ".join(re.findall(r"^\| ([\d, ]+) \|", section, re.MULTILINE))
-    assert set(map(int, re.findall(r"\d+", numbers))) == shown
+    numbers = " ".join(re.findall(r"^\| ((?:[\d, ]|to)+) \|", section, re.MULTILINE))
+    spans = re.findall(r"(\d+)(?: to (\d+))?", numbers)
+    assert {n for first, last in spans for n in range(int(first), int(last or first) + 1)} == shown
