@@ -1,5 +1,7 @@
 #include "archive/archive.h"
 
+#include "base/url.h"
+
 namespace ccr::archive {
 namespace {
 
@@ -19,13 +21,19 @@ bool is_s3_url(std::string_view url) { return url.starts_with(kS3Scheme); }
 }  // namespace
 
 Result<std::string> canonical_url(const std::string& url) {
+  // A bucket's name has neither character.
+  if (is_s3_url(url) && url.find_first_of(":@", kS3Scheme.size()) < url.find('/', kS3Scheme.size()))
+    return fail(
+        "an s3:// URL has no user or port: set AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and "
+        "AWS_ENDPOINT_URL");
   if (is_s3_url(url)) return std::string(kS3Scheme) + normal(url.substr(kS3Scheme.size()));
   const std::string path = url.substr(url.starts_with(kFileScheme) ? kFileScheme.size() : 0);
   std::error_code error;
   const Path absolute = std::filesystem::absolute(path, error);
   // `s3:/vault` or `host:/vault` is meant to be at another site, and must not become a folder here.
   const bool looks_remote = path.find(':') < path.find('/') || path.find("://") != std::string::npos;
-  if (error || looks_remote) return fail("'{}' is neither a folder nor s3://BUCKET/PREFIX", url);
+  if (error || looks_remote)
+    return fail("'{}' is neither a folder nor s3://BUCKET/PREFIX", without_password(url));
   return normal(absolute);
 }
 

@@ -126,6 +126,10 @@ Result<S3Settings> S3Settings::from_environment(const std::string& bucket) {
     return fail("S3 needs the variables AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
   if (const std::string endpoint = first_variable({"AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"});
       !endpoint.empty()) {
+    if (endpoint.find('@') != std::string::npos)  // errors quote it, and reach the read-only secret
+      return fail(
+          "AWS_ENDPOINT_URL has a user in it: give only AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY the "
+          "keys");
     if (!endpoint.starts_with("http://") && !endpoint.starts_with("https://"))
       return fail("AWS_ENDPOINT_URL must start with http:// or https://, and is '{}'", endpoint);
     settings.bucket_url =

@@ -136,9 +136,7 @@ class ApplyCommand : public Command {
     const size_t skipped = std::erase_if(
         wanted, [&](const Blueprint& one) { return listing.find_unreadable(one.spec.name) != nullptr; });
     const FleetPlan plan =
-        plan_fleet(wanted, running, CCR_TRY(read_files_notes(*cluster.directory)), upgrades(), restart_);
-    for (const std::string& name : plan.uncompared)
-      note(fmt::format("warning: it is not known which files {} was given, so they were not compared", name));
+        plan_fleet(wanted, running, CCR_TRY(read_files_notes(*cluster.directory)), upgrades());
     CCR_TRY(check_ports(plan, running));
     if (const auto server = std::ranges::find_if(plan.outdated, has_main);
         server != plan.outdated.end() && !restart_)

@@ -9,6 +9,7 @@
 #include "cli/terminal.h"
 #include "control/client.h"
 #include "control/program_fit.h"
+#include "directory/files_notes.h"
 
 namespace ccr::cli {
 namespace {
@@ -62,9 +63,19 @@ std::string Blueprint::files_hash() const { return files.empty() ? "" : sha256_h
 
 std::string Blueprint::users_files_hash() const { return hash_users_inputs(files.view()); }
 
-bool Blueprint::can_save() const {
-  const Result<channel::ProgramInfo> info = channel::inspect_program(program.view());
-  return info && info->can_save && !info->has_main;
+// A program with a `main` keeps its files and variables, and no hash tells what comes of changing some.
+std::string Blueprint::files_hash_after(const std::string& before) const {
+  if (program.empty()) return before;  // a resize
+  if (spec.streams != protocol::StreamKind::kPaced) return users_files_hash();
+  switch (reach_of_inputs(files.view())) {
+    case InputsReach::kNothing:
+      return before;
+    case InputsReach::kSome:
+      return before.empty() || before == users_files_hash() ? users_files_hash() : directory::kUnknownFiles;
+    case InputsReach::kAll:
+      break;
+  }
+  return users_files_hash();
 }
 
 void warn_if_it_cannot_save(const Blueprint& blueprint) {

@@ -26,7 +26,8 @@ struct Blueprint {
 
   std::string files_hash() const;        // or empty
   std::string users_files_hash() const;  // the same, of `--file` and `--env` alone
-  bool can_save() const;                 // so an upgrade needs no `--restart`
+  // What its files' note is to say, if it starts from a state whose note says `before`.
+  std::string files_hash_after(const std::string& before) const;
   void waive(uint64_t cpu_features) {
     spec.cpu_features &= ~cpu_features;
     usable_features &= ~cpu_features;

@@ -32,7 +32,7 @@ Result<> fill_from_environment(CLI::Option& option) {
                          [](unsigned char letter) { return letter == '-' ? '_' : std::toupper(letter); });
   const char* value = std::getenv(variable.c_str());
   if (value == nullptr || *value == '\0') return {};
-  return fill_flag(option, std::vector<std::string>{value});
+  return FlagFiller().fill(option, std::vector<std::string>{value});
 }
 
 bool is_flag_of_any_command(CLI::App& app, std::string_view key) {
@@ -43,9 +43,10 @@ bool is_flag_of_any_command(CLI::App& app, std::string_view key) {
 // A table belongs to the command of that name, and overrides the keys at the top, which serve all commands.
 Result<> fill_from_config(CLI::App& app, CLI::App& chosen, const Command& command, const Path& file) {
   const toml::table config = CCR_TRY(load_toml(file));
+  FlagFiller filler;
   if (const toml::table* own = config[chosen.get_name()].as_table()) {
     for (const auto& [key, value] : *own) {
-      CCR_TRY(fill_named_flag(find_flag(app, key.str()) != nullptr ? app : chosen, key.str(), value));
+      CCR_TRY(filler.fill_named(find_flag(app, key.str()) != nullptr ? app : chosen, key.str(), value));
     }
   }
   for (const auto& entry : config) {
@@ -56,9 +57,9 @@ Result<> fill_from_config(CLI::App& app, CLI::App& chosen, const Command& comman
         return fail("{}: [{}] is not a command", position_of(value), key);
       }
     } else if (CLI::Option* own = find_flag(chosen, key)) {
-      if (command.takes_shared_keys()) CCR_TRY(fill_flag(*own, value));
+      if (command.takes_shared_keys()) CCR_TRY(filler.fill(*own, value));
     } else if (CLI::Option* shared = find_flag(app, key)) {
-      if (command.joins_cluster()) CCR_TRY(fill_flag(*shared, value));
+      if (command.joins_cluster()) CCR_TRY(filler.fill(*shared, value));
     } else if (!is_flag_of_any_command(app, key)) {
       return fail("{}: unknown key '{}'", position_of(value), key);
     }

@@ -146,8 +146,8 @@ CLI::Option* find_flag(CLI::App& app, std::string_view key) {
   return nullptr;
 }
 
-Result<> fill_flag(CLI::Option& option, const std::vector<std::string>& texts) {
-  if (!option.empty() || texts.empty()) return {};
+Result<> FlagFiller::fill(CLI::Option& option, const std::vector<std::string>& texts) {
+  if (!filled_.insert(&option).second || !option.empty() || texts.empty()) return {};
   try {
     option.add_result(texts)->run_callback();
     return {};
@@ -156,17 +156,17 @@ Result<> fill_flag(CLI::Option& option, const std::vector<std::string>& texts) {
   }
 }
 
-Result<> fill_flag(CLI::Option& option, const toml::node& value) {
+Result<> FlagFiller::fill(CLI::Option& option, const toml::node& value) {
   const Result<> filled =
-      texts_of(option, value).and_then([&](const auto& texts) { return fill_flag(option, texts); });
+      texts_of(option, value).and_then([&](const auto& texts) { return fill(option, texts); });
   if (!filled) return fail("{}: {}", position_of(value), filled.error().message);
   return {};
 }
 
-Result<> fill_named_flag(CLI::App& app, std::string_view key, const toml::node& value) {
+Result<> FlagFiller::fill_named(CLI::App& app, std::string_view key, const toml::node& value) {
   CLI::Option* option = find_flag(app, key);
   if (option == nullptr) return fail("{}: unknown key '{}'", position_of(value), key);
-  return fill_flag(*option, value);
+  return fill(*option, value);
 }
 
 }  // namespace ccr::cli

@@ -4,6 +4,7 @@
 #include <toml++/toml.h>
 
 #include <CLI/CLI.hpp>
+#include <set>
 
 #include "base/file.h"
 #include "base/time.h"
@@ -43,9 +44,17 @@ Result<> check_name(const std::string& name);
 Result<toml::table> load_toml(const Path& file);
 std::string position_of(const toml::node& node);              // FILE:LINE
 CLI::Option* find_flag(CLI::App& app, std::string_view key);  // `secret-file` or `secret_file`
-// Gives a value to a flag that has none yet. A relative path starts from the TOML file's folder.
-Result<> fill_flag(CLI::Option& option, const toml::node& value);
-Result<> fill_flag(CLI::Option& option, const std::vector<std::string>& texts);
-Result<> fill_named_flag(CLI::App& app, std::string_view key, const toml::node& value);
+
+// Gives each flag that the command line lacks the first value that comes for it, even an empty list.
+class FlagFiller {
+ public:
+  Result<> fill(CLI::Option& option, const std::vector<std::string>& texts);
+  // A relative path starts from the TOML file's folder.
+  Result<> fill(CLI::Option& option, const toml::node& value);
+  Result<> fill_named(CLI::App& app, std::string_view key, const toml::node& value);
+
+ private:
+  std::set<const CLI::Option*> filled_;
+};
 
 }  // namespace ccr::cli

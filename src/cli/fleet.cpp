@@ -31,9 +31,10 @@ Result<Blueprint> read_workload(const std::string& name, const toml::table& tabl
   uint64_t waived_features = 0;
   declare_without_cpu(keys, waived_features);
   required(keys.add_option("--program", command[0])->type_name("PROGRAM"));
+  FlagFiller filler;
   for (const toml::table* source : {&table, &defaults}) {
     for (const auto& [key, value] : *source) {
-      if (key.str() != "args") CCR_TRY(fill_named_flag(keys, key.str(), value));
+      if (key.str() != "args") CCR_TRY(filler.fill_named(keys, key.str(), value));
     }
   }
   if (const toml::node* arguments = (table.contains("args") ? table : defaults).get("args")) {
@@ -54,19 +55,13 @@ Result<Blueprint> read_workload(const std::string& name, const toml::table& tabl
 
 // Files that are not known may hold a credential that has been withdrawn, so they count as changed.
 void plan_change(const protocol::Spec& running, const std::string& files_hash, const Blueprint& wanted,
-                 Upgrades upgrades, bool may_restart, FleetPlan& plan) {
+                 Upgrades upgrades, FleetPlan& plan) {
   std::set<std::string> changed = differences(running, wanted.spec);
   const std::string wanted_hash = wanted.users_files_hash();
   const bool has_main = wanted.spec.streams == protocol::StreamKind::kPaced;
   const char* const inputs = has_main ? "file or env" : "file";  // one hash covers both
-  if (wanted_hash != files_hash || (!wanted_hash.empty() && upgrades == Upgrades::kAlsoAllWithFiles)) {
-    if (files_hash.empty() && upgrades != Upgrades::kAlsoAllWithFiles && !wanted.can_save() &&
-        !(may_restart && has_main)) {
-      plan.uncompared.push_back(running.name);
-    } else {
-      changed.emplace(inputs);
-    }
-  }
+  if (wanted_hash != files_hash || (!wanted_hash.empty() && upgrades == Upgrades::kAlsoAllWithFiles))
+    changed.emplace(inputs);
   const bool is_outdated =
       changed.contains("program") || changed.contains("args") || changed.contains(inputs);
   // An upgrade takes the features from its host anew.
@@ -76,7 +71,8 @@ void plan_change(const protocol::Spec& running, const std::string& files_hash, c
   if (changed.empty()) ++plan.unchanged;
   if (is_outdated && upgrades == Upgrades::kNone) {
     return plan.conflicts.push_back(
-        fmt::format("{} differs from the file in: {}", running.name, fmt::join(changed, ", ")));
+        fmt::format("{} differs from the file in: {}{}", running.name, fmt::join(changed, ", "),
+                    files_hash == directory::kUnknownFiles ? " (it is not known what it was given)" : ""));
   }
   if (is_outdated) {
     plan.outdated.push_back(wanted);
@@ -120,7 +116,7 @@ Result<std::vector<Blueprint>> read_fleet(const Path& file) {
 }
 
 FleetPlan plan_fleet(const std::vector<Blueprint>& wanted, const std::vector<protocol::Spec>& running,
-                     const std::vector<directory::FilesNote>& files, Upgrades upgrades, bool may_restart) {
+                     const std::vector<directory::FilesNote>& files, Upgrades upgrades) {
   std::map<std::string, protocol::Spec> unmatched;
   for (const protocol::Spec& spec : running) unmatched[spec.name] = spec;
   FleetPlan plan;
@@ -129,8 +125,7 @@ FleetPlan plan_fleet(const std::vector<Blueprint>& wanted, const std::vector<pro
     if (match.empty()) {
       plan.missing.push_back(blueprint);
     } else {
-      plan_change(match.mapped(), files_hash_in(files, match.mapped()), blueprint, upgrades, may_restart,
-                  plan);
+      plan_change(match.mapped(), files_hash_in(files, match.mapped()), blueprint, upgrades, plan);
     }
   }
   for (const auto& [name, spec] : unmatched) plan.unlisted.push_back(spec);

@@ -16,7 +16,6 @@ struct FleetPlan {
   std::vector<Change> changes;           // after any upgrade
   std::vector<protocol::Spec> unlisted;  // running, but not in the file
   std::vector<std::string> conflicts;    // one line for each that differs in what cannot change
-  std::vector<std::string> uncompared;  // their files are not known, and `apply` could not give them new ones
   size_t unchanged = 0;
 };
 
@@ -24,7 +23,7 @@ struct FleetPlan {
 enum class Upgrades : uint8_t { kNone, kThoseThatDiffer, kAlsoAllWithFiles };
 
 FleetPlan plan_fleet(const std::vector<Blueprint>& wanted, const std::vector<protocol::Spec>& running,
-                     const std::vector<directory::FilesNote>& files = {}, Upgrades upgrades = Upgrades::kNone,
-                     bool may_restart = false);
+                     const std::vector<directory::FilesNote>& files = {},
+                     Upgrades upgrades = Upgrades::kNone);
 
 }  // namespace ccr::cli

@@ -351,8 +351,10 @@ Result<> create_workload(const Cluster& cluster, const Blueprint& blueprint, Pri
   Result<> created = started.and_then(
       [&](const Spec& placed) { return bring_up(cluster, placed, blueprint.admit != nullptr); });
   if (created) {
-    std::ignore = write_files_note(*cluster.directory,  // they then count as unknown
-                                   {spec.id, spec.conversion, blueprint.users_files_hash()});
+    const bool keeps_inputs = blueprint.admit && spec.streams == protocol::StreamKind::kPaced;
+    std::ignore = write_files_note(  // they then count as changed
+        *cluster.directory,
+        {spec.id, spec.conversion, keeps_inputs ? directory::kUnknownFiles : blueprint.users_files_hash()});
     cluster.log_event(
         spec.name, fmt::format("created, with {} on {}", format_size(spec.heap_bytes), describe_ports(spec)));
     return {};

@@ -16,6 +16,7 @@
 #include "cli/survey.h"
 #include "cli/terminal.h"
 #include "directory/dry_runs.h"
+#include "directory/files_notes.h"
 
 namespace ccr::cli {
 namespace {
@@ -54,6 +55,10 @@ Result<Lookup> write_over(const Cluster& cluster, const Case& found, const proto
 Result<> put_back(const Cluster& cluster, Case& found, const Recovery& plan) {
   const protocol::Record& last = plan.parent;
   Evidence& evidence = found.evidence;
+  // Its note may have gone with its record, and no note would say that it has no variables.
+  if (!evidence.stored && last.spec.streams == protocol::StreamKind::kPaced)
+    CCR_TRY(
+        add_files_note(*cluster.directory, {last.spec.id, last.spec.conversion, directory::kUnknownFiles}));
   if (found.unreadable) {
     CCR_TRY(write_over(cluster, found, last));
   } else if (!evidence.stored) {

@@ -206,4 +206,10 @@ std::string hash_users_inputs(ByteView bundle) {
   return digests.empty() ? "" : sha256_hex(digests);
 }
 
+InputsReach reach_of_inputs(ByteView bundle) {
+  const ByteView variables = channel::find_in_bundle(bundle, channel::kEnvironmentEntry).value_or(ByteView());
+  if (channel::find_in_bundle(variables, "")) return InputsReach::kAll;
+  return variables.empty() && hash_users_inputs(bundle).empty() ? InputsReach::kNothing : InputsReach::kSome;
+}
+
 }  // namespace ccr::cli

@@ -30,5 +30,8 @@ void declare_unset_env_flag(CLI::App& app, StartInputs& inputs);
 Result<Bytes> make_start_bundle(const StartInputs& inputs, const protocol::Spec& spec,
                                 const channel::ProgramInfo& program);
 std::string hash_users_inputs(ByteView bundle);  // of --file and --env, or empty if it has neither
+// How much of an earlier program's files and variables a start with that bundle replaces.
+enum class InputsReach : uint8_t { kNothing, kSome, kAll };
+InputsReach reach_of_inputs(ByteView bundle);
 
 }  // namespace ccr::cli

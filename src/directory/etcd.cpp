@@ -9,6 +9,7 @@
 #include <set>
 
 #include "base/hash.h"
+#include "base/url.h"
 #include "directory/keys.h"
 #include "directory/restores.h"
 #include "directory/txn_batch.h"
@@ -34,7 +35,7 @@ Result<std::string> normal_endpoint(const std::string& text) {
   std::smatch parts;
   if (text.size() > 1000 || !std::regex_match(text, parts, kForm) ||
       (parts[3].matched && (std::stoi(parts[3]) == 0 || std::stoi(parts[3]) > UINT16_MAX))) {
-    return fail("'{}' is not an etcd address such as http://10.0.0.1:2379", text);
+    return fail("'{}' is not an etcd address such as http://10.0.0.1:2379", without_password(text));
   }
   return (parts[1].matched ? parts[1].str() : "http://") + parts[2].str();
 }

@@ -8,9 +8,20 @@ namespace ccr::directory {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FilesNote, workload, conversion, hash)
 
 Result<> write_files_note(Directory& directory, const FilesNote& note) {
-  if (note.hash.empty()) return {};
   CCR_TRY(directory.etcd().commit({.then = {txn::put(keys::files(note.workload), encode_value(note))}}));
   return {};
+}
+
+Result<> add_files_note(Directory& directory, const FilesNote& note) {
+  const std::string key = keys::files(note.workload);
+  CCR_TRY(directory.etcd().commit(
+      {.when = {txn::revision_is(key, 0)}, .then = {txn::put(key, encode_value(note))}}));
+  return {};
+}
+
+Result<std::string> read_files_hash(Directory& directory, const protocol::Spec& spec) {
+  const auto found = CCR_TRY(directory.etcd().read({txn::get(keys::files(spec.id))})).ranges[0];
+  return files_hash_in(decode_readable<FilesNote>(found), spec);
 }
 
 Result<std::vector<FilesNote>> read_files_notes(Directory& directory) {
@@ -20,7 +31,8 @@ Result<std::vector<FilesNote>> read_files_notes(Directory& directory) {
 
 std::string files_hash_in(const std::vector<FilesNote>& notes, const protocol::Spec& spec) {
   const auto note = std::ranges::find(notes, spec.id, &FilesNote::workload);
-  return note != notes.end() && note->conversion == spec.conversion ? note->hash : "";
+  if (note == notes.end()) return "";
+  return note->conversion == spec.conversion ? note->hash : kUnknownFiles;
 }
 
 }  // namespace ccr::directory

@@ -162,13 +162,17 @@ class Security::Context {
   }
 
   std::function<void()> file_follower() {
-    return [this, identity = first_identity_, problem = std::string()]() mutable {
+    return [this, identity = first_identity_, problem = std::string(), obstacle = std::string()]() mutable {
       const Result<Key> key = reread();
       const std::string earlier = std::exchange(problem, key ? "" : key.error().message);
       if (!key && problem != earlier) spdlog::warn("{}; its last good contents stay in use", problem);
       if (key && std::exchange(identity, key->identity) != key->identity)
         spdlog::info("{} has a new secret", file_.string());
-      retire_removed_secrets();
+      const Result<> retired = retire_removed_secrets();
+      const std::string last_obstacle = std::exchange(obstacle, retired ? "" : retired.error().message);
+      if (!retired && obstacle != last_obstacle)
+        spdlog::warn("{}; until that is mended, the links of a secret that no other file has stay open",
+                     obstacle);
     };
   }
 
@@ -214,17 +218,23 @@ class Security::Context {
     return key;
   }
 
-  // A file that is there and cannot be read may still have any secret.
-  void retire_removed_secrets() {
+  // A file that is there and cannot be read may still have any secret, and is the error. But the readers'
+  // file spares nobody then, since it may have been emptied to shut one out.
+  Result<> retire_removed_secrets() {
     std::unique_lock lock(mutex_);
     std::map<Digest, std::stop_source> removed = in_use_;
     lock.unlock();
+    Result<> certain;
     for (const std::string_view suffix : {".next", "", ".old", ".read-only"}) {
+      const bool is_readers = suffix == ".read-only";
       const Result<Key> key =
-          read_own(file_.string().append(suffix), suffix == ".read-only" ? Access::kReadOnly : access_);
+          read_own(file_.string().append(suffix), is_readers ? Access::kReadOnly : access_);
       if (key) removed.erase(key->identity);
-      if (removed.empty() || (!key && (suffix.empty() || key.error().code != ENOENT))) return;
+      if (removed.empty()) return {};
+      if (!key && !is_readers && (suffix.empty() || key.error().code != ENOENT))
+        certain = tl::unexpected(key.error());
     }
+    CCR_TRY(certain);
     lock.lock();
     for (auto& [identity, links] : removed) {
       links.request_stop();
@@ -232,6 +242,7 @@ class Security::Context {
     }
     lock.unlock();
     spdlog::info("a secret was removed, so the links that it opened are no longer heard");
+    return {};
   }
 
   static Context& of(SSL* tls) { return *static_cast<Context*>(SSL_get_app_data(tls)); }

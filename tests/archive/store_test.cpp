@@ -1,6 +1,7 @@
 // Folders, and what people type. tests/ops/test_two_sites.py has S3.
 #include <thread>
 
+#include "archive/s3_client.h"
 #include "tests/archive/fixture.h"
 
 namespace ccr::archive {
@@ -23,6 +24,19 @@ TEST_F(ArchiveTest, TheLogsEndsAreFoundAcrossFoldersAndAmongStrayFiles) {
   EXPECT_EQ(archive_->first_number().value(), 999U);
   EXPECT_EQ(archive_->last_number().value(), 2001U);
   EXPECT_EQ(archive_->last_number(1000).value(), 2001U);
+}
+
+TEST(Url, NoErrorRepeatsAPassword) {
+  for (const char* url : {"s3://key:sword/fish@vault/ccr", "https://key:sword/fish@vault/ccr"})
+    EXPECT_EQ(canonical_url(url).error().message.find("sword"), std::string::npos) << url;
+  for (const char* name : {"AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"}) ::setenv(name, "key", 1);
+  for (const char* endpoint : {"http://key:swordfish@127.0.0.1:9", "key:swordfish@127.0.0.1:9"}) {
+    ::setenv("AWS_ENDPOINT_URL_S3", endpoint, 1);
+    const Result<S3Settings> settings = S3Settings::from_environment("vault");
+    EXPECT_TRUE(!settings && settings.error().message.find("sword") == std::string::npos) << endpoint;
+  }
+  for (const char* name : {"AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_ENDPOINT_URL_S3"})
+    ::unsetenv(name);
 }
 
 TEST(Url, HasOneForm) {

@@ -74,6 +74,11 @@ TEST_F(CommandLine, AFlagBeatsTheEnvironmentWhichBeatsTheFile) {
   EXPECT_TRUE(probe().no_wait);
 }
 
+TEST_F(CommandLine, AnEmptyListInACommandsTableHidesTheOneAtTheTop) {
+  ASSERT_EQ(parse({"probe"}, "etcd = ['c:1']\nmemory = '1G'\n[probe]\netcd = []"), "");
+  EXPECT_THAT(common.etcd.endpoints, ElementsAre());
+}
+
 TEST_F(CommandLine, AGuestsArgumentsPassUntouched) {
   EXPECT_EQ(parse({"probe", "--memory=1G", "--", "guest", "--help", "[a,b]", "", "--"}), "");
   EXPECT_THAT(common.after_dashes, ElementsAre("guest", "--help", "[a,b]", "", "--"));
@@ -128,6 +133,43 @@ TEST_F(Fleet, IsComparedWithWhatRuns) {
   EXPECT_THAT(cli::plan_fleet(fleet, running).conflicts, ElementsAre());
   EXPECT_THAT(cli::plan_fleet(fleet, running).changes.at(0).settings,
               ElementsAre("address", "memory", "port"));
+}
+
+TEST_F(Fleet, AnEmptyListHidesADefault) {
+  folder.write("key", "production's");
+  const auto fleet = must(read(R"(publish = ["127.0.0.1:5002"]
+      file = ["key"]
+      [workloads]
+      live = {port = 1}
+      trial = {port = 2, publish = [], file = []})"));
+  EXPECT_EQ(fleet[0].spec.publications.size(), 1);
+  EXPECT_NE(fleet[0].users_files_hash(), "");
+  EXPECT_EQ(fleet[1].spec.publications.size(), 0);
+  EXPECT_EQ(fleet[1].users_files_hash(), "");
+}
+
+TEST_F(Fleet, WhatIsNotKnownCountsAsChanged) {
+  folder.write("key", "new");
+  auto fleet = must(read("[workloads]\na = {port = 1, file = 'key'}\nb = {port = 2}"));
+  for (cli::Blueprint& blueprint : fleet) {
+    blueprint.spec.streams = protocol::StreamKind::kPaced;
+    blueprint.program = {};  // so it cannot save
+  }
+  std::vector<protocol::Spec> running{fleet[0].spec, fleet[1].spec};
+  running[1].id = running[1].conversion = 7;
+  const cli::FleetPlan plan = cli::plan_fleet(fleet, running, {{.workload = 7, .conversion = 6}});
+  EXPECT_THAT(plan.conflicts, ElementsAre(HasSubstr("a differs"), HasSubstr("not known what it was given")));
+}
+
+TEST_F(Fleet, AServerThatKeepsOtherInputsThanARestartGivesIsNotKnown) {
+  folder.write("key", "new");
+  cli::Blueprint given = must(read("[workloads]\na = {port = 1, file = 'key'}"))[0];
+  EXPECT_EQ(given.files_hash_after("of others"), given.users_files_hash());
+  given.spec.streams = protocol::StreamKind::kPaced;
+  EXPECT_EQ(given.files_hash_after(""), given.users_files_hash());
+  EXPECT_EQ(given.files_hash_after("of others"), directory::kUnknownFiles);
+  given.files = {};
+  EXPECT_EQ(given.files_hash_after("of others"), "of others");
 }
 
 TEST_F(Fleet, MistakesAreNamed) {

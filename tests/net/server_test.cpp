@@ -227,6 +227,7 @@ TEST(Security, ALinkEndsOnceNoFileHasTheSecretThatOpenedIt) {
   follow();
   EXPECT_TRUE(is_heard(speaking));
 
+  secret.write(".read-only", 7, 0);  // a bad one of these spares nobody
   std::filesystem::remove(secret.path(".old"));
   follow();
   EXPECT_FALSE(is_heard(speaking));
