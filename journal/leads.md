@@ -50,7 +50,6 @@ None of these has been shown to lose a reply or to give a wrong one. Each goes o
 - A far witness that stays slow, but answers, is waited for, though the standby's disk could stand in.
 - A host that `recover --hosts --force` left out no longer exposes a rollback when it returns.
 - `recover --hosts` asks for a whole `--memory` of disk, and with `--all` counts the same room for every workload.
-- One search of a matcher's session's fills, or a Logon's doubt of them, can take 1,048,576 steps in a callback. A search took 65 to 70 ms, and a trader with a million unconfirmed fills can repeat it after 16 ms. It delays all others, and reorders nobody.
 - A command that founds a cluster would keep an unattended `apply` from taking an emptied one for new (bug 616).
 - A `set` that is killed while it takes back an overruled move leaves a copy off its named host, as a failover does. `apply` does not notice.
 - `set --witness H` beside `drain H` fails rightly, but only after 25 tries of a second.

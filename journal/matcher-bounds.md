@@ -11,11 +11,12 @@ Testers halted the book, or had others' orders refused, in seven ways (bugs 680 
 | Withdrawn orders in an order's way | 16,384, or 2,048 that each take a level or a report with them. Then it is canceled too. |
 | Cancels after a disconnect or a reset | 2,048 in a slice |
 | Costly messages in a row | The next costly one waits once its connection's own credit is 8 ms in debt. It takes a turn on the shared credit, whose debt ends at 16 ms. |
-| Ordinary messages in a callback | 64 KiB, or at a close the 4 MiB that may have waited |
+| Ordinary messages in a callback | 64 KiB. In the line, and at a close, every fill is charged, and the work ends with the credit |
 | A resend | Its connection's credit, and then the shared one |
 | Fills when numbers start again | None: the list is spliced |
 | Fills that a receipt frees | 65,536 |
-| A search of the fills, or a doubt of them | The window of 1,048,576 numbers. **It is charged, but not sliced:** 65 to 70 ms for a million fills. |
+| A look for a receipt among waiting input | 4 MiB, and charged |
+| A search of the fills, or a doubt of them | A search takes 4,096 steps at a time. A doubt is [one mark](bugs/bug-10906-search-of-a-million-fills.md) |
 | A search of the history | One step for 256 numbers, and charged |
 | The depth of a book, and chains of names | Salted from the clock, so a trader cannot work out a bad case |
 | Password checks | A fifth of the time, in rounds |
@@ -36,7 +37,6 @@ Testers halted the book, or had others' orders refused, in seven ways (bugs 680 
 - **Totals in the book.** Keeping them exact would write a path of levels for each order, and so dirty more lines on the main job. They are lazy instead, and fit in a level's padding.
 - **Long sweeps.** Refusing them is simplest, but then a trader with many orders of one share shuts out large buyers. They went in slices while their symbol waited, which [lost time priority](time-priority.md). Now the first slice trades, and the rest is canceled.
 - **Withdrawn orders** used to leave the book in runs, with no write to those within, on a list that all sessions shared. A small session's cancels then waited behind a large one's. Each now leaves by itself.
-- **The search of a session's fills** could leave a pointer forward at every 1,024th that it passes. Those stay valid, since fills leave from the front or move to the back. We did not build it: a Logon's doubt walks as far, and a session has no room left for what would spare that.
 
 `bench/conduct` times another symbol's trader through the three worst cases.
 

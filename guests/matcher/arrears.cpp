@@ -29,6 +29,11 @@ std::string Arrears::take_input() {
   return bytes;
 }
 
+void Arrears::drop_input() {
+  input.clear();
+  input_bytes = 0;
+}
+
 bool ArrearsLine::join(Connection& connection) {
   return connection.arrears != nullptr || reserve_.spend_on([&] {
     const auto place = line_.emplace(line_.end());

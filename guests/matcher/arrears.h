@@ -18,6 +18,7 @@ struct Arrears {
   bool keep_input(std::string_view bytes, Reserve& reserve);
   bool keep_output(std::string_view bytes, Reserve& reserve);
   std::string take_input();  // what is kept of it again, before end_of_turn(), stays in front
+  void drop_input();
   void end_of_turn() { keep_at = input.end(); }
 
   Connection* connection = nullptr;
@@ -26,7 +27,8 @@ struct Arrears {
   std::list<std::string> input;
   std::list<std::string>::iterator keep_at = input.end();
   size_t input_bytes = 0;
-  bool is_held = false;  // none of its input is handled before its next turn
+  bool is_held = false;           // none of its input is handled before its next turn
+  bool may_hold_receipt = false;  // its next turn looks for one
   std::list<Arrears>::iterator place;
 };
 

@@ -21,9 +21,8 @@ class Credit {
   static constexpr int64_t kMostDebt = 16 * kWorkPerMs;
 
   int64_t balance(int64_t now_ms) {
-    if (now_ms != credited_ms_) {
-      const int64_t passed_ms =
-          std::clamp<int64_t>(now_ms - credited_ms_, 0, (kMostSaved + kMostDebt) / kWorkPerMs);
+    if (now_ms > credited_ms_) {
+      const int64_t passed_ms = std::min(now_ms - credited_ms_, (kMostSaved + kMostDebt) / kWorkPerMs);
       store(balance_, std::min(balance_ + passed_ms * kWorkPerMs, kMostSaved));
       store(credited_ms_, now_ms);
     }

@@ -5,9 +5,17 @@ namespace {
 
 Fill*& link_after(FillQueue& queue, Fill* fill) { return fill != nullptr ? fill->next : queue.oldest; }
 
+void set_oldest(FillQueue& queue, Fill* fill) {
+  Fill& before = *queue.oldest;
+  store(queue.oldest, fill);
+  if (!before.marks_doubt) return;
+  store(before.marks_doubt, false);
+  KeptFills::doubt(queue, before.doubted_until);
+}
+
 Fill& take_oldest(FillQueue& queue) {
   Fill& fill = *queue.oldest;
-  store(queue.oldest, fill.next);
+  set_oldest(queue, fill.next);
   if (queue.newest == &fill) store(queue.newest, nullptr);
   if (queue.passed == &fill) store(queue.passed, nullptr);
   return fill;
@@ -30,7 +38,7 @@ void make_wait(FillQueue& queue, Fill& first, Fill& last) {
 
 void make_wait_through(FillQueue& queue, Fill& last) {
   Fill& first = *queue.oldest;
-  store(queue.oldest, last.next);
+  set_oldest(queue, last.next);
   if (queue.newest == &last) store(queue.newest, nullptr);
   if (queue.passed != nullptr && queue.passed->sequence <= last.sequence) store(queue.passed, nullptr);
   make_wait(queue, first, last);
@@ -54,30 +62,41 @@ void KeptFills::append(FillQueue& queue, Fill& fill) {
   store(link_after(queue, queue.newest), &fill);
   store(queue.newest, &fill);
   Fill* last_old = nullptr;
-  for (Fill* old = queue.oldest; fill.sequence - old->sequence >= kWindow; old = old->next) last_old = old;
+  Fill* old = queue.oldest;
+  for (int64_t steps = 0; steps < kMostSteps && fill.sequence - old->sequence >= kWindow; ++steps)
+    last_old = std::exchange(old, old->next);
   if (last_old != nullptr) make_wait_through(queue, *last_old);
 }
 
-Fill* KeptFills::seek(FillQueue& queue, uint64_t sequence, int64_t& steps) {
+int64_t KeptFills::seek(FillQueue& queue, uint64_t sequence) {
   Fill* passed = queue.passed != nullptr && queue.passed->sequence < sequence ? queue.passed : nullptr;
-  Fill* found = link_after(queue, passed);
-  for (; found != nullptr && found->sequence < sequence; ++steps) passed = std::exchange(found, found->next);
+  Fill* next = link_after(queue, passed);
+  int64_t steps = 0;
+  for (; steps < kMostSteps && next != nullptr && next->sequence < sequence; ++steps)
+    passed = std::exchange(next, next->next);
   if (passed != queue.passed) store(queue.passed, passed);
-  return found;
+  return steps;
 }
+
+Fill* KeptFills::found(FillQueue& queue) { return link_after(queue, queue.passed); }
 
 void KeptFills::unlink_found(FillQueue& queue) {
-  Fill*& link = link_after(queue, queue.passed);
-  if (link == queue.newest) store(queue.newest, queue.passed);
-  store(link, link->next);
+  const Fill* fill = found(queue);
+  if (fill == queue.newest) store(queue.newest, queue.passed);
+  queue.passed != nullptr ? store(queue.passed->next, fill->next) : set_oldest(queue, fill->next);
 }
 
-int64_t KeptFills::doubt(FillQueue& queue, uint64_t sequence) {
-  int64_t steps = 0;
-  for (Fill* fill = queue.oldest; fill != nullptr && fill->sequence < sequence; fill = fill->next, ++steps) {
-    if (fill->sent) store(fill->sent, false);
-  }
-  return steps;
+void KeptFills::doubt(FillQueue& queue, uint64_t sequence) {
+  Fill* oldest = queue.oldest;
+  if (oldest == nullptr || (oldest->marks_doubt && oldest->doubted_until >= sequence)) return;
+  store(oldest->marks_doubt, true);
+  store(oldest->doubted_until, sequence);
+}
+
+bool KeptFills::is_trusted(const FillQueue& queue, const Fill& fill) {
+  if (fill.sent == Fill::Sent::kNo) return false;
+  const uint64_t sent_at = fill.sent == Fill::Sent::kInResend ? fill.resent_at : fill.sequence + 1;
+  return !queue.oldest->marks_doubt || sent_at > queue.oldest->doubted_until;
 }
 
 void KeptFills::unnumber(FillQueue& queue) {
@@ -89,7 +108,7 @@ void KeptFills::unnumber(FillQueue& queue) {
 void KeptFills::number_batch(Session& session) {
   for (size_t count = 0; count < kBatch && has_waiting(session.fills); ++count) {
     Fill& fill = take_first_waiting(session.fills);
-    store(fill.sent, false);
+    store(fill.sent, Fill::Sent::kNo);
     store(fill.again, true);
     store(fill.sequence, session.out.next_sequence);
     store(session.out.next_sequence, fill.sequence + 1);
@@ -100,8 +119,9 @@ void KeptFills::number_batch(Session& session) {
 void KeptFills::take_receipt(FillQueue& queue, uint64_t sequence) {
   for (size_t left = kMostPerReceipt;
        left > 0 && queue.oldest != nullptr && queue.oldest->sequence < sequence; --left) {
+    const bool has_arrived = is_trusted(queue, *queue.oldest);
     Fill& fill = take_oldest(queue);
-    fill.sent ? release(fill) : make_wait(queue, fill, fill);
+    has_arrived ? release(fill) : make_wait(queue, fill, fill);
   }
 }
 

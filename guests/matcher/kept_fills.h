@@ -12,8 +12,9 @@ class KeptFills {
   // So many get new numbers at a time. A gateway holds that much for a slow reader, and a connection that
   // breaks loses no more progress.
   static constexpr size_t kBatch = 4096;
-  // A fill that is so many numbers older than the newest waits for a new one. That bounds every walk.
+  // A fill that is so many numbers older than the newest waits for a new one.
   static constexpr uint64_t kWindow = 1 << 20;
+  static constexpr int64_t kMostSteps = 4096;         // of one walk
   static constexpr size_t kMostPerReceipt = 1 << 16;  // the others need the next
 
   // Any trader has some fills on their way, so the first are not held against it.
@@ -30,22 +31,25 @@ class KeptFills {
   static bool has_waiting(const FillQueue& queue) { return queue.last_waiting != nullptr; }
 
   static void for_each(const FillQueue& queue, auto visit) {
-    for (const Fill* fill = queue.oldest; fill != nullptr; fill = fill->next) visit(*fill);
+    for (const Fill* fill = queue.oldest; fill != nullptr; fill = fill->next)
+      visit(*fill, is_trusted(queue, *fill));
     for (const Fill* fill = queue.last_waiting; fill != nullptr;) {
       Fill waiting = *(fill = fill->next);
       waiting.sequence = Fill::kWaiting;
-      visit(waiting);
+      visit(waiting, false);
       if (fill == queue.last_waiting) break;
     }
   }
 
-  // The oldest whose number is `sequence` or above, or null. It adds its steps to `steps`, which are few
-  // while `sequence` rises from call to call.
-  static Fill* seek(FillQueue& queue, uint64_t sequence, int64_t& steps);
-  static void unlink_found(FillQueue& queue);  // what `seek` has just returned
+  // Searches for the oldest whose number is `sequence` or above, and returns its steps. They are few while
+  // `sequence` rises from call to call. After kMostSteps it stops, and the next call goes on.
+  static int64_t seek(FillQueue& queue, uint64_t sequence);
+  static Fill* found(FillQueue& queue);  // null if there is none
+  static void unlink_found(FillQueue& queue);
 
-  // Takes those before the number `sequence` as never sent. Returns its steps.
-  static int64_t doubt(FillQueue& queue, uint64_t sequence);
+  // Takes all that was sent before the message with the number `sequence` as never sent.
+  static void doubt(FillQueue& queue, uint64_t sequence);
+  static bool is_trusted(const FillQueue& queue, const Fill& fill);  // it was sent, and no doubt covers that
 
   // For when numbers start again: all wait for new ones.
   static void unnumber(FillQueue& queue);

@@ -28,11 +28,12 @@ class Matcher {
   friend struct SavedState;
 
   Outbox open_outbox();
+  void cancel_loaded_sweeps();
   void take_up_loaded_work();
   Connection* add_connection(ccr_conn id);  // null if the heap is exhausted
   Connection* find_connection(ccr_conn id) const;
-  void take_input(Connection& connection, std::string_view data, Credit& credit);
-  size_t consume(Connection& connection, std::string_view input, Credit& credit);
+  void take_input(Connection& connection, Outbox& outbox, std::string_view data);
+  size_t consume(Connection& connection, Outbox& outbox, std::string_view input);
   // False if it must wait, and nothing was done with it.
   bool take_message(Connection& connection, Outbox& outbox, std::string_view bytes, bool is_whole);
   void hold(Connection& connection, Outbox& outbox);
@@ -43,7 +44,9 @@ class Matcher {
   void check_next_logon();
   void take_again(Connection& connection, std::string_view earlier_input);
   void tick(Connection& connection, Outbox& outbox);
-  void take_kept_input(Connection& connection);
+  void take_kept_input(Connection& connection, Outbox& outbox);
+  void look_for_receipt(Connection& connection, Outbox& outbox);
+  void take_last_turn(Connection& connection, Outbox& outbox);
   void work_off_arrears();
   void end_catching_up_if_done();
   void settle(Connection& connection);

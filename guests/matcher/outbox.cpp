@@ -39,7 +39,7 @@ void Outbox::add_route(Builder& message, const Session& session, const Route* ro
 }
 
 void Outbox::charge(int64_t work) {
-  if (work > ArrearsLine::kOrdinaryWork) credit_->charge(work, now_ms_);
+  if (work > ordinary_work()) credit_->charge(work, now_ms_);
 }
 
 void Outbox::start_day(Session& session) const {
@@ -90,7 +90,8 @@ void Outbox::send_fill(Fill& fill) {
   send(session, msg_type::kExecutionReport, [&](Builder& report) { add_fill(report, fill); }, &route);
   store(fill.sequence, session.out.next_sequence - 1);
   store(fill.time_ms, now_ms_);
-  store(fill.sent, session.connection != nullptr && !session.connection->gone);
+  const bool is_sent = session.connection != nullptr && !session.connection->gone;
+  store(fill.sent, is_sent ? Fill::Sent::kAtOnce : Fill::Sent::kNo);
   KeptFills::append(session.fills, fill);
 }
 
@@ -103,9 +104,9 @@ bool Outbox::has_fills_to_settle(const Session& session) const {
 // A copy that is rejected at once is not late, and another would fare no better. A fill then waits until the
 // trader has taken a TestRequest.
 bool Outbox::repeat_fill(Session& session, uint64_t sequence) {
-  Fill* fill = seek_fill(session, sequence);
-  if (fill == nullptr || fill->sequence != sequence) return false;
-  store(fill->sent, false);
+  Fill* fill = find_fill(session, sequence);
+  if (fill == nullptr) return false;
+  store(fill->sent, Fill::Sent::kNo);
   if (fill->again && now_ms_ - fill->time_ms < kRecentMs) return true;
   KeptFills::unlink_found(session.fills);
   store(fill->again, true);
@@ -127,8 +128,10 @@ void Outbox::repeat(Session& session, uint64_t sequence) {
   commit(session, event->header.type, message.append(event->body));
 }
 
-void Outbox::doubt(Session& session, uint64_t sequence) {
-  charge(KeptFills::doubt(session.fills, sequence));
+void Outbox::doubt(const Connection& connection) {
+  Session& session = *connection.session;
+  const uint64_t sequence = connection.first_carried;
+  KeptFills::doubt(session.fills, connection.logon_answer);
   if (sequence > 1 && seek_event(session, sequence - 1) != 0)
     announce(session, 1, sequence - 1, "may have been rejected: a gap fill hides your answers");
 }
@@ -182,7 +185,10 @@ bool Outbox::resend_step(Session& session, Resend& resend) {
 
 // Those before the number `end`. False if the credit ran out.
 bool Outbox::resend_fills(Session& session, Resend& resend, uint64_t end) {
-  for (Fill* fill = seek_fill(session, resend.next); fill != nullptr && fill->sequence < end;
+  while (!seek_fill(session, resend.next)) {
+    if (!credit_->may_work(now_ms_)) return false;
+  }
+  for (Fill* fill = KeptFills::found(session.fills); fill != nullptr && fill->sequence < end;
        fill = fill->next) {
     if (!credit_->may_work(now_ms_)) return false;
     resend_fill(session, resend, *fill);
@@ -193,9 +199,8 @@ bool Outbox::resend_fills(Session& session, Resend& resend, uint64_t end) {
 // It needs no credit, and none of the search.
 void Outbox::resend_next(Session& session, Resend& resend) {
   const uint64_t number = resend.next;
-  if (number > resend.last()) return;
-  const Fill* fill = seek_fill(session, number);
-  if (fill != nullptr && fill->sequence == number) return resend_fill(session, resend, *fill);
+  if (number > resend.last() || !seek_fill(session, number)) return;
+  if (const Fill* fill = find_fill(session, number)) return resend_fill(session, resend, *fill);
   const History::Position position = seek_event(session, number);
   const std::optional<History::Event> event = history_.find(position);
   if (event && event->header.sequence == number) return resend_event(session, resend, *event);
@@ -219,15 +224,22 @@ void Outbox::resend_event(Session& session, Resend& resend, const History::Event
   transmit(*session.connection, message.append(body).finish());
   resend.next = header.sequence + 1;
   credit_->charge(ArrearsLine::kWorkToResend, now_ms_);
-  Fill* fill = seek_fill(session, header.sequence);
-  if (fill != nullptr && fill->sequence == header.sequence && !fill->sent) store(fill->sent, true);
+  if (Fill* fill = find_fill(session, header.sequence)) {
+    store(fill->sent, Fill::Sent::kInResend);
+    store(fill->resent_at, session.out.next_sequence);
+  }
 }
 
-Fill* Outbox::seek_fill(Session& session, uint64_t sequence) {
-  int64_t steps = 0;
-  Fill* fill = KeptFills::seek(session.fills, sequence, steps);
-  charge(steps);
-  return fill;
+bool Outbox::seek_fill(Session& session, uint64_t sequence) {
+  const int64_t steps = KeptFills::seek(session.fills, sequence);
+  if (steps > ArrearsLine::kOrdinaryWork) charge(steps);
+  return steps < KeptFills::kMostSteps;
+}
+
+Fill* Outbox::find_fill(Session& session, uint64_t sequence) {
+  seek_fill(session, sequence);
+  Fill* fill = KeptFills::found(session.fills);
+  return fill != nullptr && fill->sequence == sequence ? fill : nullptr;
 }
 
 History::Position Outbox::seek_event(const Session& session, uint64_t sequence) {

@@ -16,8 +16,10 @@ class Outbox {
   int64_t now_ms() const { return now_ms_; }
 
   // For work that grows with a book or a history. More than the ordinary is charged to the line's credit, or
-  // to the one that `pay_from` has named.
+  // to the one that `pay_from` has named. Input that has waited in the line comes at no gateway's pace, so no
+  // work of it is ordinary.
   void charge(int64_t work);
+  int64_t ordinary_work() const { return credit_ == &line_.credit ? 0 : ArrearsLine::kOrdinaryWork; }
   void pay_from(Credit& credit) { credit_ = &credit; }
   bool is_overdrawn() const { return credit_->is_overdrawn(now_ms_); }
 
@@ -55,14 +57,18 @@ class Outbox {
   // The trader has answered the TestRequest with the number `sequence`.
   void take_receipt(Session& session, uint64_t sequence) { fills_.take_receipt(session.fills, sequence); }
 
-  // Each sends a message again under a new number, with PossResend. The first is false if that is no kept
-  // fill. The second sends a News if it is no longer held.
+  // Takes a slice of the search for the session's first kept fill from that number on. True once it has
+  // ended.
+  bool seek_fill(Session& session, uint64_t sequence);
+
+  // Each sends a message again under a new number, with PossResend. The first needs that search to have
+  // ended, and is false if that is no kept fill. The second sends a News if it is no longer held.
   bool repeat_fill(Session& session, uint64_t sequence);
   void repeat(Session& session, uint64_t sequence);
 
-  // The trader may have rejected any message before the number `sequence`, unheard. Its kept fills will come
+  // The trader may have rejected any message of its earlier connections, unheard. Its kept fills will come
   // again. Nothing tells which other reports it lacks, so if it has had any, it gets a News.
-  void doubt(Session& session, uint64_t sequence);
+  void doubt(const Connection& connection);
 
   void send_heartbeat(Session& session);                        // at once, even amid a resend
   void send_news(Session& session, std::string_view headline);  // of reports that the trader may lack
@@ -83,7 +89,7 @@ class Outbox {
   void resend_next(Session& session, Resend& resend);
   void resend_fill(Session& session, Resend& resend, const Fill& fill);
   void resend_event(Session& session, Resend& resend, const History::Event& event);
-  Fill* seek_fill(Session& session, uint64_t sequence);
+  Fill* find_fill(Session& session, uint64_t sequence);  // with that number, once the search is near
   History::Position seek_event(const Session& session, uint64_t sequence);
   void announce_loss(Session& session, uint64_t first, uint64_t last);
   void announce(Session& session, uint64_t first, uint64_t last, std::string_view fate);

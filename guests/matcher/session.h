@@ -39,8 +39,9 @@ struct alignas(64) Connection {
   size_t skip_bytes = 0;       // what is still to come of a message that is too long
   size_t partial_bytes = 0;
   struct Arrears* arrears = nullptr;
-  Credit credit{};     // for its work outside the line, which it joins when this is spent
-  fix::Route route{};  // back to its Logon's sender
+  Credit credit{};            // for its work outside the line, which it joins when this is spent
+  uint64_t logon_answer = 0;  // the number of our Logon
+  fix::Route route{};         // back to its Logon's sender
   std::array<char, fix::kMaxMessageBytes> partial;  // the start of a message whose end has not come
 
   void release_session();
@@ -64,7 +65,9 @@ struct alignas(64) Session {
     bool uses_poss_resend : 1;
     bool is_withdrawing : 1;  // all its live orders await their cancel, and trade no more
     uint8_t cancels : 2;
+    uint8_t causes : 2;  // of those cancels
   };
+  enum Cause : uint8_t { kDisconnect = 1, kLimit = 2, kEither = kDisconnect | kLimit };
 
   Inbound in;
   Outbound out;
@@ -81,11 +84,19 @@ struct alignas(64) Session {
   Flags flags{};
   Name name;  // the trader's SenderCompID
 
-  void note_poss_resend() { store(flags, {true, flags.is_withdrawing, flags.cancels}); }
-  void set_withdrawing(bool is_so) { store(flags, {flags.uses_poss_resend, is_so, flags.cancels}); }
-  void set_cancels(Cancels cancels) {
-    store(flags, {flags.uses_poss_resend, flags.is_withdrawing, static_cast<uint8_t>(cancels)});
+  void note_poss_resend() { store(flags, {true, flags.is_withdrawing, flags.cancels, flags.causes}); }
+  void set_withdrawing(bool is_so) {
+    store(flags, {flags.uses_poss_resend, is_so, flags.cancels, flags.causes});
   }
+  void set_cancels(Cancels cancels) {
+    const uint8_t causes = cancels == Cancels::kKnown ? 0 : flags.causes;
+    store(flags, {flags.uses_poss_resend, flags.is_withdrawing, static_cast<uint8_t>(cancels), causes});
+  }
+  void add_cause(Cause cause) {
+    const auto causes = static_cast<uint8_t>(flags.causes | cause);
+    store(flags, {flags.uses_poss_resend, flags.is_withdrawing, flags.cancels, causes});
+  }
+  Cause cause() const { return static_cast<Cause>(flags.causes); }
   Cancels cancels() const { return Cancels{flags.cancels}; }
   void count_restart() { store(restarts, restarts % UINT16_MAX + 1); }
 };

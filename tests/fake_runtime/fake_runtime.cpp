@@ -15,7 +15,7 @@ const char* ccr_peer(ccr_conn conn) { return runtime.peers[conn].c_str(); }
 void ccr_publish(const char* /*address*/, const void* /*data*/, size_t /*size*/) {}
 void ccr_set_timer(uint64_t after_ns) { runtime.timer_due_ns = runtime.now_ns + after_ns; }
 
-uint64_t ccr_now_ns() { return runtime.now_ns; }
+uint64_t ccr_now_ns() { return runtime.now_ns += runtime.ns_per_reading; }
 
 void ccr_store(void* to, const void* from, size_t size) {
   ++runtime.declared_stores;

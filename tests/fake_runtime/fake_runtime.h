@@ -12,6 +12,7 @@ namespace ccr::testing {
 
 struct FakeRuntime {
   uint64_t now_ns = 1'800'000'000'000'000'000;
+  uint64_t ns_per_reading = 0;  // so that time passes within a callback
   std::optional<uint64_t> timer_due_ns;
   std::map<ccr_conn, std::string> sent;
   std::set<ccr_conn> closed;

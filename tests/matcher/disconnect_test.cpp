@@ -64,6 +64,23 @@ TEST_F(Disconnect, ATraderWhoseNumbersStartAgainGetsANewsUntilItHasReadOne) {
   EXPECT_THAT(log_on_anew(), Are("35=A"));
 }
 
+TEST_F(Disconnect, ANewsBlamesAConnectionOnlyIfOneEndedAndNoOrderIsLeft) {
+  const auto news_after_reset = [](Trader& trader) {
+    trader.next_sequence = 1;
+    return trader.log_on("108=0|141=Y").at(1).at(148);
+  };
+  for (int count = 0; count < 9000; ++count) sell(std::to_string(count), 50);
+  buyer.request("35=D|11=large|55=S1|54=1|38=90000|40=2|44=50");
+  venue.run_for(100ms);
+  venue.upgrade();
+  EXPECT_THAT(news_after_reset(buyer), ::testing::EndsWith("for meeting too many orders"));
+
+  seller.reconnect();
+  seller.log_on("108=0");
+  sell("later", 50);
+  EXPECT_EQ(news_after_reset(seller), "Some orders of yours were canceled unasked, and others may be live");
+}
+
 TEST_F(Disconnect, SilenceCancelsButNoFailoverUpgradeOrStrangerDoes) {
   venue.stall_for(60s);
   venue.upgrade();

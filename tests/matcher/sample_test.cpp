@@ -19,7 +19,7 @@ class SavedSample : public ::testing::TestWithParam<std::string> {};
 
 INSTANTIATE_TEST_SUITE_P(Versions, SavedSample,
                          ::testing::Values("matcher-v1", "matcher-v2", "matcher-v3", "matcher-v4",
-                                           "matcher-v5", "matcher-v6"));
+                                           "matcher-v5", "matcher-v6", "matcher-v7"));
 
 // In each, A has sold 1 of 100 to B, reset its numbers amid its connection, and then skipped a number.
 TEST_P(SavedSample, KeepsOrdersNumbersAndFills) {
