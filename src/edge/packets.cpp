@@ -287,6 +287,12 @@ Bytes probe_frame(const Mac& own, const Ip& target) {
   return discovery_frame(kSolicitation, 0, {.mac = own}, {mac_of_group(group), group}, target);
 }
 
+Bytes proof_frame(const tcp::Neighbour& host) {
+  Bytes frame = ethernet_header(host.mac, host.mac, host.ip.is_v4() ? ETHERTYPE_IP : ETHERTYPE_IPV6);
+  write_segment(frame, host.ip, {{host.ip}, {.flags = tcp::kRst}});
+  return frame;
+}
+
 Bytes recall_frame(const tcp::Neighbour& own, const Mac& keeper, const tcp::CookieKey& key, uint32_t asker) {
   Recall recall{.magic = kRecallMagic,
                 .kind = kGiveBack,

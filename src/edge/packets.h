@@ -41,6 +41,8 @@ Bytes announcement_frame(const tcp::Neighbour& own);
 Bytes answer_frame(const tcp::Neighbour& own, const tcp::Neighbour& asker);
 Bytes probe_frame(const Mac& own, const tcp::Ip& target);
 
+Bytes proof_frame(const tcp::Neighbour& host);  // from that machine to itself. It is TCP, and means nothing
+
 // For an earlier owner's filter, or for all (T7).
 Bytes recall_frame(const tcp::Neighbour& own, const Mac& keeper, const tcp::CookieKey& key, uint32_t asker);
 

@@ -46,8 +46,11 @@ void keep_only_needed_capabilities() {
 }  // namespace
 
 Result<Reservation> reserve(const tcp::Subnet& address) {
-  return Reservation::make(CCR_TRY(Device::find(Network::kDevice)), address, CCR_TRY(FrameSockets::open()),
-                           {});
+  const Device device = CCR_TRY(Device::find(Network::kDevice));
+  const std::shared_ptr<const FrameSockets> frames = CCR_TRY(FrameSockets::open());
+  Reservation reservation = CCR_TRY(Reservation::make(device, address, frames));
+  reservation.set_recall_key({});
+  return reservation;
 }
 
 Workload::Workload(const Network& network, net::Loop& loop, int last_part)

@@ -1,7 +1,9 @@
 // One primary on the real kernel.
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sched.h>
 #include <sys/wait.h>
 
 #include <fstream>
@@ -380,6 +382,22 @@ TEST_P(Served, APrimaryWithoutALeaseDoesNot) {
   EXPECT_FALSE(holder_of(workload_->ip(), Network::kSecondHost, 150ms));
   EXPECT_FALSE(passes(kClaimMark)) << "as after a thaw";
   EXPECT_TRUE(passes(kOwnMark));
+}
+
+TEST_P(Served, ALeaseHoldsInATimeNamespace) {
+  const Fd home(::open("/proc/self/ns/time", O_RDONLY | O_CLOEXEC));
+  for (const int seconds_ahead : {-5, 60}) {
+    if (::unshare(CLONE_NEWTIME) != 0) GTEST_SKIP() << "needs CONFIG_TIME_NS";
+    std::ofstream("/proc/self/timens_offsets") << fmt::format("monotonic {} 0\n", seconds_ahead);
+    workload_->kill(primary_);
+    primary_ = workload_->start_primary(machine_);
+    ASSERT_EQ(::setns(home.get(), CLONE_NEWTIME), 0);
+    ASSERT_TRUE(run_until([&] { return workload_->is_served(); }));
+    EXPECT_TRUE(holder_of(workload_->ip(), Network::kSecondHost, 15s));
+    workload_->is_stalled = true;
+    EXPECT_TRUE(run_until([&] { return !passes(kClaimMark); }));
+    workload_->is_stalled = false;
+  }
 }
 
 TEST_P(Served, OnlyADeadProcessesFilterIsRemoved) {

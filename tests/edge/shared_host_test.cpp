@@ -1,0 +1,108 @@
+// Other tools and users change the machine on which an address is served.
+#include <netinet/in.h>
+
+#include "base/hash.h"
+#include "edge/raw_sockets.h"
+#include "net/local_socket.h"
+#include "net/socket.h"
+#include "tests/edge/rig.h"
+
+namespace ccr::edge {
+namespace {
+
+struct SharedHost : Rig {
+  void run_on_hosts(const std::string& command) const {
+    for (const Network::Machine host : {Network::kFirstHost, Network::kSecondHost})
+      network_->run(host, command);
+  }
+  const char* family() const { return GetParam() ? "ip6" : "ip"; }
+
+  // Of that machine's, as `nstat` names them.
+  bool has_counted(Network::Machine machine, const char* counter, int least) const {
+    const std::string look =
+        fmt::format("test $(nstat -asz {} | awk 'NR == 2 {{ print $2 }}') -ge {}", counter, least);
+    return network_->inside(machine, [&] { return std::system(look.c_str()); }) == 0;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Families, SharedHost, testing::Bool(), family_name);
+
+// Nothing puts the filter back here, so no check can help.
+TEST_P(SharedHost, WhatGoesAroundTheFilterAcknowledgesNothing) {
+  Peer& peer = connect(tcp::kEchoPort, {.total = 100, .shuts_down = false});
+  ASSERT_TRUE(run_until([&] { return peer.received() == 100 && peer.unacknowledged() == 0; }));
+  workload_->is_stalled = true;
+  network_->run(machine_, "tc filter delete dev eth0 egress");
+  peer.allow(200);
+  ASSERT_TRUE(run_until([&] {
+    return peer.sent() == 200 &&
+           (peer.unacknowledged() == 0 || has_counted(machine_, "TcpExtDelayedACKLost", 1));
+  })) << "the request never came twice";
+  EXPECT_EQ(peer.unacknowledged(), 100);
+  fail_over(Fault::kKill);
+  EXPECT_TRUE(run_until([&] { return peer.received() == 200; }));
+}
+
+TEST_P(SharedHost, ItsFirewallJudgesNewClientsAndKnowsInheritedOnes) {
+  const tcp::Ip unlisted = network_->address(78).ip;
+  network_->run(Network::kClients, fmt::format("ip address add {} dev eth0 preferred_lft 0 {}",
+                                               network_->address(78).text(), GetParam() ? "nodad" : ""));
+  run_on_hosts(
+      fmt::format("nft 'add table inet wall; add chain inet wall in {{ type filter hook input priority 0; "
+                  "policy drop; }}; "
+                  "add rule inet wall in meta l4proto ipv6-icmp accept; add rule inet wall in ct state "
+                  "established accept; "
+                  "add rule inet wall in {} saddr {} tcp flags syn accept'; "
+                  "echo 0 >/proc/sys/net/netfilter/nf_conntrack_tcp_loose",
+                  family(), network_->address(1).ip.text()));
+  Fd socket = open_socket();
+  const net::SocketAddress from = socket_address(unlisted, 0);
+  ASSERT_EQ(::bind(socket.get(), from.get(), from.size), 0);
+  const Peer& stranger = connect(std::move(socket), tcp::kEchoPort, {.reads = false});
+  const Peer& listed = connect(tcp::kEchoPort);
+  ASSERT_TRUE(run_until([&] { return listed.received() > 1000; }));
+  fail_over(Fault::kKill);
+  EXPECT_EQ(stranger.sent(), 0);
+  EXPECT_EQ(workload_->checkpoint.table.records().size(), 1);
+  EXPECT_EQ(listed.state(), Peer::State::kRunning);
+}
+
+TEST_P(SharedHost, ItsRulesAndTranslationsStopNoClient) {
+  network_->run(
+      Network::kSecondHost,
+      fmt::format(
+          "echo 1 >/proc/sys/net/ipv4/conf/all/src_valid_mark; ip -{0} rule add priority 20 lookup main; "
+          "nft 'add table {1} nat; add chain {1} nat out {{ type nat hook postrouting priority 100; }}; "
+          "add rule {1} nat out oifname eth0 meta l4proto tcp masquerade'",
+          GetParam() ? 6 : 4, family()));
+  connect(tcp::kEchoPort);
+  ASSERT_TRUE(run_until_all_progress());
+  fail_over(Fault::kKill);
+  connect(tcp::kEchoPort);
+  ASSERT_TRUE(run_until_all_progress());
+  finish_all();
+}
+
+// Any user may take the name that 0.6.0 locked.
+TEST_P(SharedHost, NoLocalNameKeepsASuccessorFromItsAddress) {
+  const tcp::Ip& ip = workload_->ip();
+  const uint32_t handle = ip.is_v4() ? ntohl(Reader(ip.wire()).fixed<uint32_t>()) : checksum(ip.wire()) | 1;
+  const Result<Fd> squatter = network_->inside(Network::kSecondHost, [&] {
+    return net::listen_locally(
+        fmt::format("@ccr-address/{}/{:x}", Device::find(Network::kDevice)->index, handle));
+  });
+  ASSERT_TRUE(squatter);
+  connect(tcp::kEchoPort);
+  fail_over(Fault::kKill);
+  finish_all();
+}
+
+TEST_P(SharedHost, AClientLeavesThePortToOtherListeners) {
+  connect(tcp::kEchoPort);
+  ASSERT_TRUE(run_until_all_progress());
+  const tcp::Ip any = tcp::Ip::parse(GetParam() ? "::" : "0.0.0.0").value();
+  EXPECT_TRUE(
+      network_->inside(machine_, [&] { return net::listen_on(socket_address(any, tcp::kEchoPort)); }));
+}
+
+}  // namespace
+}  // namespace ccr::edge
