@@ -7,7 +7,7 @@ and fails too."""
 import time
 
 from archive_lib import archiver, await_well
-from lab import main, say
+from lab import main, say, until
 from ops_lib import Command
 from posix_lib import Line, ask, build, state
 
@@ -39,8 +39,10 @@ def scenario(lab, trigger):
     code, text = (command or Command(lab, "signal", "kv", "KILL", "--force")).result()
     say("signal:", code, text)
     assert (done := lab.ccr("archive", "kv", "--to", store, "--take-back"))[0] == 0, done
-    answer = ask("0", seconds=15)
-    if code != 0 and not answer.isdigit():
+    is_answered = ask("0", seconds=1, timeout=90).isdigit()  # it waits behind the same requests
+    is_killed = until(lambda: "SIGKILL" in state(lab), 5)
+    assert is_answered or is_killed, state(lab)
+    if code != 0 and is_killed:
         return f"`signal` exited {code}, and yet after the take-back the workload is {state(lab)}"
 
 
