@@ -10,7 +10,7 @@ from harness.scope import Failure, wait_for
 
 MEMBERS = 3
 READY = "ready to serve client requests"
-HOSTS_LISTED = '{"format":1,"order":"","value":true}'
+TRUE = '{"format":1,"order":"","value":true}'
 
 
 def client_urls(addresses: Sequence[str], first_port: int) -> list[str]:
@@ -63,4 +63,5 @@ class Etcd:
             member.wait_for_output(READY)
         self.etcdctl = [*places[0].enter, "env", "ETCDCTL_API=3", "etcdctl", "--endpoints", self.urls]
         # No host is older than this etcd, so the first `ccr create` need not wait for any.
-        wait_for("etcd", lambda: has_succeeded([*self.etcdctl, "put", "/ccr/hosts-listed", HOSTS_LISTED]))
+        wait_for("etcd", lambda: has_succeeded([*self.etcdctl, "put", "/ccr/hosts-listed", TRUE]))
+        wait_for("etcd", lambda: has_succeeded([*self.etcdctl, "put", "/ccr/founded", TRUE]))

@@ -27,7 +27,8 @@ struct PortMapping {
   bool operator==(const PortMapping&) const = default;
 };
 
-// Of kOpen: ADDRESS:PORT, and unless the workload has a lone --port, a zero and a PortMapping.
+// Of kOpen: ADDRESS:PORT, a zero, and a PortMapping, whose `inner` is 0 for a lone --port. For such a one,
+// 0.6.0 sent only the first.
 struct Arrival {
   static Arrival read(ByteView data) {
     Reader reader(data);

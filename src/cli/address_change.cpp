@@ -1,5 +1,6 @@
 #include "cli/address_change.h"
 
+#include "cli/claims.h"
 #include "cli/survey.h"
 #include "cli/upgrade.h"
 
@@ -19,7 +20,7 @@ Result<> check_address_change(const Cluster& cluster, const protocol::Record& re
   if (address.empty())
     return fail("it keeps an address: for gateways, back it up and `ccr create --from` that");
   const protocol::Spec wanted = with_address(record.spec, address);
-  CCR_TRY(cluster.directory->check_unclaimed(wanted));
+  CCR_TRY(clear_claims(cluster, wanted));
   const auto too_old = [](const std::string& name) {
     return fail("{} runs ccr 0.5, which knows no address: upgrade it first", name);
   };
@@ -39,14 +40,12 @@ Result<> check_address_change(const Cluster& cluster, const protocol::Record& re
   return {};
 }
 
-// Both are claimed meanwhile. If this is cut short, running it again frees the one that is not in use.
+// The primary claims the address with its swap.
 Result<> change_address(const Cluster& cluster, const protocol::Spec& running, const std::string& address) {
-  if (running.address == address) return cluster.directory->free_other_claims(running);
-  const protocol::Spec wanted = with_address(running, address);
-  CCR_TRY(cluster.directory->claim_ports(wanted));
-  Result<> changed = upgrade_workload(cluster, running, {wanted}, {.address = address});
-  const protocol::Spec now = CCR_TRY(cluster.find(running.name)).spec;
-  if (now.id == running.id) CCR_TRY(cluster.directory->free_other_claims(now));
+  Result<> changed;
+  if (running.address != address)
+    changed = upgrade_workload(cluster, running, {with_address(running, address)}, {.address = address});
+  tidy_claims(cluster, running);
   return changed;
 }
 

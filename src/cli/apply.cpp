@@ -10,6 +10,7 @@
 #include "cli/survey.h"
 #include "cli/terminal.h"
 #include "cli/upgrade.h"
+#include "directory/founding.h"
 
 namespace ccr::cli {
 namespace {
@@ -29,6 +30,24 @@ Result<> check_running(const Cluster& cluster, const protocol::Spec& spec) {
     if (!status->is(control::State::kDown)) return {};
     if (Clock::now() >= limit) return fail("{} exists, but is down: {}", spec.name, status->report.reason);
   }
+}
+
+// The file only says that its workloads should exist, and they may, on hosts that are all away.
+Result<> check_founded(const Cluster& cluster) {
+  if (CCR_TRY(is_founded(*cluster.directory))) return {};
+  return fail(
+      "etcd knows of no workload, past or present. If it has lost its data, start the old hosts and run `ccr "
+      "recover --all`. If this cluster is new, add --new-cluster");
+}
+
+std::vector<protocol::Spec> new_claimants(const FleetPlan& plan, const std::vector<protocol::Spec>& running) {
+  std::vector<protocol::Spec> specs(plan.missing.size());
+  std::ranges::transform(plan.missing, specs.begin(), &Blueprint::spec);
+  for (const Change& change : plan.changes) {
+    const protocol::Spec& spec = *std::ranges::find(running, change.values.name, &protocol::Spec::name);
+    if (change.applied_to(spec).claims() != spec.claims()) specs.push_back(change.applied_to(spec));
+  }
+  return specs;
 }
 
 // Whatever room the rest of the plan frees.
@@ -115,6 +134,7 @@ class ApplyCommand : public Command {
         ->needs("--upgrade");
     app->add_flag("-y,--yes", yes_, "Do not ask before --prune deletes");
     add_number(*app, "--parallel", parallel_, 1, 256, "How many workloads start at once (16)");
+    app->add_flag("--new-cluster", is_new_cluster_, "Needed once, if the cluster has never had a workload");
     declare_absent_hosts_flag(*app, absent_hosts_);
     return app;
   }
@@ -143,7 +163,9 @@ class ApplyCommand : public Command {
       return fail("{} has a main, so to upgrade it closes its connections, and needs --restart",
                   server->spec.name);
     if (dry_run_ && absent_hosts_ == AbsentHosts::kForget) absent_hosts_ = AbsentHosts::kIgnoreOnce;
-    CCR_TRY(check_unclaimed(cluster, plan.missing, absent_hosts_));
+    CCR_TRY(check_unclaimed(cluster, new_claimants(plan, running), absent_hosts_,
+                            prune_ ? plan.unlisted : std::vector<protocol::Spec>()));
+    if (!plan.missing.empty() && !is_new_cluster_) CCR_TRY(check_founded(cluster));
     show(plan, running);
     CCR_TRY(check_hosts(cluster, plan.missing));
     CCR_TRY(check_earlier_upgrades(cluster, plan, wanted, running, listing));
@@ -206,6 +228,7 @@ class ApplyCommand : public Command {
   Result<> carry_out(const Cluster& cluster, const FleetPlan& plan,
                      const std::vector<protocol::Spec>& running) const {
     CCR_TRY(check_secret(cluster));
+    if (is_new_cluster_) CCR_TRY(found_cluster(*cluster.directory));
     if (prune_ && !plan.unlisted.empty()) CCR_TRY(prune(cluster, plan.unlisted));
     CCR_TRY(upgrade(cluster, plan.outdated, running));
     CCR_TRY(run_jobs(plan.changes.size(), std::min(parallel_, kParallelUpgrades), cluster.stop,
@@ -249,6 +272,7 @@ class ApplyCommand : public Command {
   Path file_;
   AbsentHosts absent_hosts_ = AbsentHosts::kRefuse;
   bool dry_run_ = false;
+  bool is_new_cluster_ = false;
   bool json_ = false;
   bool prune_ = false;
   bool upgrade_ = false;

@@ -96,15 +96,7 @@ void declare_workload_flags(CLI::App& app, Spec& spec) {
   add_name(app, "--primary", spec.preferred_primary, "The host to run it on");
   add_name(app, "--standby", spec.preferred_standby, "The host for its copy in memory");
   add_name(app, "--witness", spec.preferred_witness, "The host for its copy on disk");
-  // `rack` keeps every reply through the loss of a rack. It is off since it needs three racks, doubles the
-  // bytes sent to witnesses, and makes replies wait for the links between racks. Turn it on where a rack can
-  // fail as a whole (journal/racks.md).
-  add_parsed(app, "--survive", "WHAT", "host (the default), or rack: each reply waits for a disk in another",
-             [&spec](const std::string& text) -> Result<> {
-               if (text != "host" && text != "rack") return fail("'{}' is neither host nor rack", text);
-               spec.survives_rack = text == "rack";
-               return {};
-             });
+  declare_survive_flag(app, spec);
   // Fixed epochs make fewer entries and syncs. They are off since each reply then waits for its epoch's end.
   // Turn them on to compare with classic Remus, or if no client minds that wait (journal/remus.md).
   add_parsed(app, "--epoch", "MODE", "adaptive (the default), or for example fixed:25ms",

@@ -104,6 +104,7 @@ Case make_case(const Cluster& cluster, const protocol::Spec& spec, const Lookup*
   Evidence& evidence = found.evidence;
   if (stored != nullptr) found.revision = stored->revision;
   evidence.predates_restore = found.revision < 0;
+  evidence.lacks_proof = stored != nullptr && stored->lacks_proof;
   for (const auto& [address, report] : answers.survey.reports) {
     if (!report) continue;
     for (const control::UnusableCopy& copy : report->unusable) {

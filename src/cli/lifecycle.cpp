@@ -11,7 +11,6 @@
 #include "cli/cpu_flags.h"
 #include "cli/disk_checks.h"
 #include "cli/jobs.h"
-#include "cli/lost.h"
 #include "cli/named_hosts.h"
 #include "cli/network_flags.h"
 #include "cli/terminal.h"
@@ -54,7 +53,7 @@ Result<> free_name_and_ports(const Cluster& cluster, const Spec& spec) {
   const std::optional<protocol::Lookup> namesake = CCR_TRY(cluster.directory->find(spec.name));
   if (namesake && !CCR_TRY(remove_if_cut_short(cluster, namesake->record)))
     return fail("a workload named {} exists already", spec.name);
-  return cluster.directory->check_unclaimed(spec);
+  return clear_claims(cluster, spec);
 }
 
 // Beside one of those, a host of 0.5.0 would make a record without notaries.
@@ -255,7 +254,7 @@ Result<Removal> remove_record(const Cluster& cluster, const protocol::Record& kn
       CCR_TRY(check_reach(cluster, removal.last));
     if (is_last(sealed) && !forgets_archives && !CCR_TRY(last_replies.store(sealed.record))) continue;
     if (!CCR_TRY(cluster.directory->remove(spec, revision_of(sealed)))) continue;
-    std::ignore = cluster.directory->free_ports_but(spec, {});  // of a `ccr set --port` that was cut short
+    tidy_claims(cluster, spec);
     return removal;
   }
 }
@@ -321,22 +320,6 @@ Result<bool> remove_if_cut_short(const Cluster& cluster, const protocol::Record&
   cluster.notaries->tell_deleted(listed);
   cluster.log_event(listed.spec.name, "removed the record of a create that was cut short");
   return true;
-}
-
-Result<> check_unclaimed(const Cluster& cluster, std::span<const Blueprint> blueprints, AbsentHosts absent) {
-  if (blueprints.empty()) return {};
-  Result<> are_present = await_all_hosts(cluster, absent);  // a workload that is found says more
-  for (const auto& [lost, is_deleted] : CCR_TRY(find_lost_records(cluster))) {
-    if (is_deleted) continue;
-    for (const Blueprint& blueprint : blueprints) {
-      if (blueprint.spec.name != lost.spec.name && !blueprint.spec.claim_shared_with(lost.spec)) continue;
-      return fail(
-          "hosts still hold a workload {0} on port {1}, whose record etcd has lost: `ccr recover {0}` brings "
-          "it back, and `ccr delete {2}` destroys it",
-          lost.spec.name, lost.spec.port, id_text(lost.spec));
-    }
-  }
-  return are_present;
 }
 
 Result<> create_workload(const Cluster& cluster, const Blueprint& blueprint, PrimaryChooser& chooser) {

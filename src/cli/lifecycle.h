@@ -1,16 +1,11 @@
 // Creating and deleting a workload, for every command that does. Blocks; any thread may call.
 #pragma once
 
-#include "cli/absent_hosts.h"
 #include "cli/blueprint.h"
 #include "cli/chooser.h"
+#include "cli/claims.h"
 
 namespace ccr::cli {
-
-// Fails if hosts hold a workload with any of these names or ports that etcd has lost. Call it before
-// creating.
-Result<> check_unclaimed(const Cluster& cluster, std::span<const Blueprint> blueprints,
-                         AbsentHosts absent = AbsentHosts::kIgnoreOnce);
 
 // Whether its create got no further than this record, so that it has no state. Another create replaces it.
 bool was_cut_short(const Cluster& cluster, const protocol::Record& listed);

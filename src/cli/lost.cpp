@@ -36,6 +36,23 @@ bool is_known_deleted(const Survey& survey, protocol::WorkloadId workload) {
   });
 }
 
+std::vector<protocol::Spec> specs_since(const std::vector<protocol::Record>& records, const Survey& survey) {
+  std::vector<protocol::Spec> specs;
+  std::map<protocol::WorkloadId, protocol::Rank> ranks;
+  for (const protocol::Record& record : records) {
+    specs.push_back(record.spec);
+    ranks[record.spec.id] = rank_of(record);
+  }
+  for (const auto& [address, held] : survey.notaries) {
+    if (!held) continue;
+    for (const auto& [id, entry] : held->entries) {
+      if (entry.record && ranks.contains(id) && rank_of(*entry.record) > ranks.at(id))
+        specs.push_back(entry.record->spec);
+    }
+  }
+  return specs;
+}
+
 // Its primary may still serve, but nothing can take over.
 WorkloadStatus with_unreadable_record(const directory::UnreadableRecord& record,
                                       const std::map<protocol::WorkloadId, control::CopyReport>& copies) {
@@ -124,6 +141,10 @@ Result<std::vector<WorkloadStatus>> lost_workloads(const Cluster& cluster, const
 }
 
 Result<std::vector<LostRecord>> find_lost_records(const Cluster& cluster) {
+  return CCR_TRY(find_held_records(cluster)).lost;
+}
+
+Result<HeldRecords> find_held_records(const Cluster& cluster) {
   const directory::Listing listing = CCR_TRY(cluster.directory->list_each());
   const std::vector<directory::HostInfo> hosts = CCR_TRY(cluster.directory->hosts());
   std::vector<protocol::Record> records;
@@ -136,10 +157,10 @@ Result<std::vector<LostRecord>> find_lost_records(const Cluster& cluster) {
                 [&](const auto& one) { return !one.second && !suspects.contains(one.first); });
   for (const auto& [address, problem] : CCR_TRY(outwait_silent_hosts(cluster, survey.reports)))
     return fail("{}, and it holds copies that etcd does not list", problem);
-  std::vector<LostRecord> lost;
+  HeldRecords held{.listed = specs_since(records, survey)};
   for (const WorkloadStatus& status : CCR_TRY(lost_workloads(cluster, listing, survey, "")))
-    lost.push_back({status.record, is_known_deleted(survey, status.record.spec.id)});
-  return lost;
+    held.lost.push_back({status.record, is_known_deleted(survey, status.record.spec.id)});
+  return held;
 }
 
 }  // namespace ccr::cli

@@ -25,4 +25,10 @@ struct LostRecord {
 // The same, by asking every registered host. Fails if one that seems to hold such copies does not answer.
 Result<std::vector<LostRecord>> find_lost_records(const Cluster& cluster);
 
+struct HeldRecords {
+  std::vector<LostRecord> lost;
+  std::vector<protocol::Spec> listed;  // of etcd's records, and of each later one that a notary holds
+};
+Result<HeldRecords> find_held_records(const Cluster& cluster);  // likewise
+
 }  // namespace ccr::cli

@@ -74,6 +74,20 @@ void declare_connect_flag(CLI::App& app, std::vector<std::string>& destinations)
                std::bind_front(add_destination, std::ref(destinations)));
 }
 
+// `rack` keeps every reply through the loss of a rack. It is off since it needs three racks, doubles the
+// bytes sent to witnesses, and makes replies wait for the links between racks. Turn it on where a rack can
+// fail as a whole (journal/racks.md).
+CLI::Option* declare_survive_flag(CLI::App& app, protocol::Spec& spec) {
+  return add_parsed(app, "--survive", "WHAT",
+                    "host (the default), or rack: each reply waits for a disk in another",
+                    [&spec](const std::string& text) -> Result<> {
+                      if (text != "host" && text != "rack")
+                        return fail("'{}' is neither host nor rack", text);
+                      spec.survives_rack = text == "rack";
+                      return {};
+                    });
+}
+
 std::string describe_ports(const protocol::Spec& spec) {
   const std::vector<uint16_t> ports = spec.ports();
   return fmt::format("port{} {}{}", ports.size() > 1 ? "s" : "", fmt::join(ports, ", "),

@@ -1,4 +1,4 @@
-// The steps of `ccr set --port` around its swap: the ports' keys in etcd, and the gateways. These block.
+// The steps of `ccr set --port` around its swap: its checks, and the gateways. These block.
 #pragma once
 
 #include <functional>
@@ -9,9 +9,11 @@ namespace ccr::cli {
 
 Result<> check_port_change(const Cluster& cluster, const protocol::Record& record, protocol::Spec after);
 
-// `record` swaps the ports of a spec into the record. If a gateway cannot open one, it gets the old ones
-// again.
-Result<> change_ports(const Cluster& cluster, const protocol::Spec& before, const protocol::Spec& after,
-                      const std::function<Result<>(const protocol::Spec&)>& record);
+using SpecEdit = std::function<Result<>(protocol::Spec&)>;
+using ChangeSpec = std::function<Result<>(const SpecEdit&)>;  // swaps what the edit makes of the sealed one
+
+// Gives the workload the ports of `wanted`, and waits for the gateways, also if it had them already. If a
+// gateway cannot open one, it takes its change back, unless another command has changed the ports since.
+Result<> change_ports(const Cluster& cluster, const protocol::Spec& wanted, const ChangeSpec& change_spec);
 
 }  // namespace ccr::cli

@@ -4,6 +4,7 @@
 #include "base/hash.h"
 #include "base/units.h"
 #include "cli/await.h"
+#include "cli/claims.h"
 #include "cli/command.h"
 #include "cli/flags.h"
 #include "cli/halt.h"
@@ -47,7 +48,7 @@ Result<> outwait_vetting(const Cluster& cluster, const Case& found, const protoc
 
 Result<Lookup> write_over(const Cluster& cluster, const Case& found, const protocol::Record& record) {
   if (found.unreadable) return cluster.directory->replace(*found.unreadable, record);
-  return found.evidence.stored ? cluster.directory->swap(record, found.revision)
+  return found.evidence.stored ? cluster.directory->swap_and_claim(record, found.revision)
                                : cluster.directory->create(record);
 }
 
@@ -153,6 +154,9 @@ class RecoverCommand : public ClusterCommand {
         add_name(*app, "--as", rescued_.name, "Leave it alone, and start its best copy as a new workload");
     declare_port_flag(*app, rescued_);
     declare_connect_flag(*app, rescued_.destinations);
+    declare_survive_flag(*app, rescued_)->needs(as)->each([this](const std::string&) {
+      given_.insert("--survive");
+    });
     as->needs(app->get_option("--port")->group("Options")->needs(as));
     app->get_option("--connect")->needs(as);
     app->add_flag("--cancel-timer", cancel_timer_, "Restart one that its timer halted, with no timer set");
@@ -223,7 +227,7 @@ class RecoverCommand : public ClusterCommand {
     if (!standing.gives_way && !rescued_.name.empty())
       return rescue(
           cluster, found,
-          {rescued_, side_, cancel_timer_, dry_run_,
+          {rescued_, given_, side_, cancel_timer_, dry_run_,
            std::bind_front(&RecoverCommand::hold_to_earlier_plans, this, std::cref(cluster), found.spec.id)});
     if (!standing.gives_way) return recover(cluster, found, standing.beaten);
     const std::string text = fmt::format(
@@ -290,6 +294,7 @@ class RecoverCommand : public ClusterCommand {
     if (plan.kind == Recovery::Kind::kForced) warn_of_force(*planned);
     if (!dry_run_) {
       for (const Case* rival : beaten) CCR_TRY(cluster.directory->set_aside(rival->spec));
+      CCR_TRY(clear_claims(cluster, plan.record.spec));
       if (plan.kind != Recovery::Kind::kForced && plan.parent.has_notaries())
         CCR_TRY(put_back(cluster, found, plan));
       CCR_TRY(take_steps(cluster, *planned).map_error([](const Error& error) {
@@ -342,6 +347,7 @@ class RecoverCommand : public ClusterCommand {
   std::string side_;
   std::vector<std::string> roll_;
   protocol::Spec rescued_;
+  std::set<std::string> given_;  // flags that change its settings
   bool all_ = false;
   bool force_ = false;
   bool cancel_timer_ = false;

@@ -7,6 +7,7 @@
 #include "cli/recovery_steps.h"
 #include "cli/restore.h"
 #include "cli/terminal.h"
+#include "protocol/record/current_spec.h"
 #include "protocol/recovery/best_copy.h"
 
 namespace ccr::cli {
@@ -17,10 +18,12 @@ constexpr Duration kReadingLimit = 1h;  // a witness says nothing while it repla
 // A copy as its host sends it: a backup's file, and the entries that follow.
 class CopyOrigin final : public Origin {
  public:
-  explicit CopyOrigin(net::BlockingLink& link) : link_(link), reader_(backup::receive_file(link)) {}
+  CopyOrigin(net::BlockingLink& link, protocol::Spec settings)
+      : link_(link), reader_(backup::receive_file(link)), settings_(std::move(settings)) {}
 
   Result<backup::Head> read_head() override {
     backup::Head head = CCR_TRY(reader_.read_head());
+    head.description.spec = with_image_of(head.description.spec, settings_);
     description_ = head.description;
     return head;
   }
@@ -44,16 +47,18 @@ class CopyOrigin final : public Origin {
  private:
   net::BlockingLink& link_;
   backup::FileReader reader_;
+  protocol::Spec settings_;  // of the last record
   backup::Description description_;
 };
 
-Result<> create_from(const Cluster& cluster, const control::Extension& request, const Rescue& wish) {
+Result<> create_from(const Cluster& cluster, const control::Extension& request,
+                     const protocol::Spec& settings, const Rescue& wish) {
   const auto talk = [&](net::BlockingLink& link) -> Result<> {
     link.set_timeout(kReadingLimit);
     CCR_TRY(link.send_json(request));
-    Restore restore(std::make_unique<CopyOrigin>(link), request.witness.host, wish.cancels_timer);
-    const Blueprint blueprint = CCR_TRY(restore.plan(wish.given, {}, {}, {}));
-    CCR_TRY(check_unclaimed(cluster, {&blueprint, 1}));
+    Restore restore(std::make_unique<CopyOrigin>(link, settings), request.witness.host, wish.cancels_timer);
+    const Blueprint blueprint = CCR_TRY(restore.plan(wish.given, wish.flags, {}, {}));
+    CCR_TRY(check_unclaimed(cluster, {&blueprint.spec, 1}));
     PrimaryChooser chooser(cluster);
     return create_workload(cluster, blueprint, chooser);
   };
@@ -91,7 +96,7 @@ Result<> rescue(const Cluster& cluster, Case found, const Rescue& wish) {
   for (const Salvage& salvage : repairs.salvages) {
     if (salvage.saved.member == best.member) request.witness = CCR_TRY(make_salvage(cluster, salvage));
   }
-  CCR_TRY(create_from(cluster, request, wish));
+  CCR_TRY(create_from(cluster, request, last.spec, wish));
   cluster.log_event(name, "started " + origin);
   say("{} has started {}; {} is left as it is, and may serve again", name, origin, found.spec.name);
   return {};

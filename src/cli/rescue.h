@@ -8,8 +8,9 @@
 namespace ccr::cli {
 
 struct Rescue {
-  protocol::Spec given;  // the new name, ports and destinations
-  std::string side;      // as for plan_recovery
+  protocol::Spec given;         // the new name, ports and destinations
+  std::set<std::string> flags;  // as for Restore::plan
+  std::string side;             // as for plan_recovery
   bool cancels_timer = false;
   bool is_dry_run = false;
   std::function<Result<>(const directory::Outlook&, const std::string& outcome)> approve;  // in either run

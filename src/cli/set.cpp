@@ -4,6 +4,7 @@
 #include "archive/records.h"
 #include "base/units.h"
 #include "cli/address_change.h"
+#include "cli/claims.h"
 #include "cli/command.h"
 #include "cli/cpu_flags.h"
 #include "cli/flags.h"
@@ -68,7 +69,8 @@ Result<std::string> witness_to_move_first(const Cluster& cluster, const Record& 
 
 // The record that follows from a change, or why it may not. The dry run and every swap come through here, so
 // nothing is written over a record that has not passed.
-Result<Record> with_change(const Cluster& cluster, Record record, Change change) {
+Result<Record> with_change(const Cluster& cluster, Record record, Change change,
+                           const SpecEdit& edit_spec = {}) {
   const Spec before = record.spec;
   const Spec after = change.applied_to(before);
   CCR_TRY(check_settings(after));
@@ -87,6 +89,7 @@ Result<Record> with_change(const Cluster& cluster, Record record, Change change)
     change.values.preferred_primary = change.values.preferred_standby = change.values.preferred_witness = "";
   }
   record.spec = change.applied_to(before);
+  if (edit_spec) CCR_TRY(edit_spec(record.spec));
   if (before.publications.empty() && !after.publications.empty()) {
     if (const Result<> known = check_may_publish(cluster, record); !known)
       return refuse(before, known.error().message);
@@ -95,10 +98,11 @@ Result<Record> with_change(const Cluster& cluster, Record record, Change change)
   return record;
 }
 
-Result<Record> record_change(const Cluster& cluster, const Spec& workload, const Change& change) {
+Result<Record> record_change(const Cluster& cluster, const Spec& workload, const Change& change,
+                             const SpecEdit& edit_spec = {}) {
   Record last;
   const auto edit = [&](Record& record) -> Result<> {
-    last = record = CCR_TRY(with_change(cluster, record, change));
+    last = record = CCR_TRY(with_change(cluster, record, change, edit_spec));
     return {};
   };
   CCR_TRY(archive::change_record({*cluster.directory, *cluster.notaries, cluster.security}, workload, edit));
@@ -145,6 +149,7 @@ class SetCommand : public ClusterCommand {
         ->allow_extra_args(false)
         ->check(CLI::IsMember({"primary", "standby", "witness", "connect", "publish"}).description(""));
     app->add_flag("--dry-run", dry_run_, "Only check it, and say what would change");
+    declare_absent_hosts_flag(*app, absent_hosts_);
     return app;
   }
 
@@ -166,6 +171,11 @@ class SetCommand : public ClusterCommand {
     CCR_TRY(check_secret(cluster));
     const Record record = CCR_TRY(cluster.find(change_.values.name));
     change_.values.id = record.spec.id;
+    if (const Spec wanted = change_.applied_to(record.spec); wanted.claims() != record.spec.claims()) {
+      if (dry_run_ && absent_hosts_ == AbsentHosts::kForget) absent_hosts_ = AbsentHosts::kIgnoreOnce;
+      if (const Result<> unclaimed = check_unclaimed(cluster, {&wanted, 1}, absent_hosts_); !unclaimed)
+        return refuse(wanted, unclaimed.error().message);
+    }
     CCR_TRY(check_change(cluster, change_));
     const std::string text = describe_differences(record.spec, change_.applied_to(record.spec));
     if (change_.applied_to(record.spec).address != record.spec.address)
@@ -178,6 +188,7 @@ class SetCommand : public ClusterCommand {
   Change change_;
   std::vector<std::string> unset_;
   std::vector<std::string> start_inputs_;  // only to be refused
+  AbsentHosts absent_hosts_ = AbsentHosts::kRefuse;
   bool dry_run_ = false;
 };
 
@@ -222,22 +233,23 @@ Result<> change_workload(const Cluster& cluster, const Change& change) {
     before.heap_bytes = change.values.heap_bytes;
     CCR_TRY(upgrade_workload(cluster, running, {before}));
   }
-  if (const Spec after = rest.applied_to(before); after.mappings() != before.mappings()) {
-    CCR_TRY(change_ports(cluster, before, after, [&](const Spec& ports) {
-      return record_change(cluster.uninterruptible(), before, {ports, {"port"}}).map([](const Record&) {});
+  const Spec with_ports =
+      rest.settings.erase("port") > 0 ? Change{change.values, {"port"}}.applied_to(before) : before;
+  if (change.settings.contains("port")) {
+    CCR_TRY(change_ports(cluster, with_ports, [&](const SpecEdit& edit) {
+      return record_change(cluster.uninterruptible(), before, {}, edit).map([](const Record&) {});
     }));
   }
   if (rest.settings.erase("address") > 0) {
     const Spec resized = CCR_TRY(find_same(cluster, running)).spec;
     CCR_TRY(change_address(cluster, resized, change.values.address));
-    before.address = change.values.address;
   }
   // Or replies would wait for that fill.
   const Record current = CCR_TRY(find_same(cluster, before));
   const std::string outside = CCR_TRY(witness_to_move_first(cluster, current, rest));
   if (!outside.empty()) CCR_TRY(move_copies(cluster, before, {.witness = outside}));
   const Record changed = CCR_TRY(record_change(cluster, before, rest));
-  const std::string text = describe_differences(before, rest.applied_to(before));
+  const std::string text = describe_differences(before, rest.applied_to(with_ports));
   if (needs_moves(changed, rest) || !text.empty())
     cluster.log_event(before.name, "set: " + (text.empty() ? "the same hosts" : text));
   if (const Result<> moved = move_and_name(cluster, changed, rest); !moved)

@@ -11,6 +11,7 @@
 #include "cli/local_cluster.h"
 #include "cli/survey.h"
 #include "cli/terminal.h"
+#include "directory/founding.h"
 #include "directory/hosts_listed.h"
 
 namespace ccr::cli {
@@ -103,8 +104,9 @@ class UpCommand : public Command {
 
     LocalCluster local(layout_);
     CCR_TRY(start(cluster, local, layout_));
-    CCR_TRY(await_start(cluster, local, "etcd",
-                        [&] { return note_hosts_listed(*cluster.directory).has_value(); }));
+    CCR_TRY(await_start(cluster, local, "etcd", [&] {
+      return note_hosts_listed(*cluster.directory) && found_cluster(*cluster.directory);
+    }));
     note(fmt::format("export CCR_ETCD={} CCR_SECRET_FILE='{}'", fmt::join(layout_.etcd_endpoints(), ","),
                      layout_.secret_file.string()));
     say("ready");

@@ -49,9 +49,12 @@ void Copy::swap(const protocol::Record& record, int64_t expected_revision) {
   });
   const bool has_news = record.primary.id == member_.id &&
                         (!services_.notaries.roster().has_looked_for(record) || !news.empty());
-  ask_etcd([&services = services_, has_news, news, record, expected_revision]() -> Result<protocol::Lookup> {
+  const bool keeps_claims = record.spec.claims() == node_->record().spec.claims();
+  ask_etcd([&services = services_, has_news, news, keeps_claims, record,
+            expected_revision]() -> Result<protocol::Lookup> {
     if (has_news) CCR_TRY(learn_disks(services, record, news));
-    return services.directory.swap(record, expected_revision);
+    return keeps_claims ? services.directory.swap(record, expected_revision)
+                        : services.directory.swap_and_claim(record, expected_revision);
   });
 }
 

@@ -7,6 +7,7 @@
 #include "directory/etcd.h"
 #include "directory/host_lists.h"
 #include "directory/keys.h"
+#include "directory/proofs.h"
 
 namespace ccr::directory {
 namespace {
@@ -46,11 +47,7 @@ std::string order_of(const Record& record) {
   return record.has_notaries() ? order_of(record.spec.id, generation_of(record), record.version)
                                : order_of(record.spec.id, record.version);
 }
-std::string record_value(const Record& record) {
-  return encode_value(record, order_of(record), format_of(record));
-}
 
-std::string owner_value(const Spec& spec) { return encode_value(spec.name, order_of(spec.id, 0)); }
 Json mark_changed() { return txn::put(keys::kChanged, encode_value(nullptr)); }
 
 std::vector<Json> lookup_reads(const std::string& name, WorkloadId id) {
@@ -58,15 +55,9 @@ std::vector<Json> lookup_reads(const std::string& name, WorkloadId id) {
           txn::get(keys::kRestored)};
 }
 
-// For Lookup::revision, and the conditions that it stands for.
+// For Lookup::revision.
 int64_t revision_of(const KeyValue& record, const Range& restore) {
   return record.revision < restore.revision() ? -restore.revision() : record.revision;
-}
-std::vector<Json> is_unchanged(const std::string& name, int64_t revision) {
-  const std::string key = keys::kWorkloads + name;
-  if (revision < 0)
-    return {txn::revision_is(keys::kRestored, -revision), txn::revision_below(key, -revision)};
-  return {txn::revision_is(key, revision), txn::revision_below(keys::kRestored, revision)};
 }
 
 // Each does nothing if another workload has it by now.
@@ -86,32 +77,43 @@ Json erase_claims(const Spec& spec) {
   return txn::nested({.then = std::move(erasures)});
 }
 
-std::vector<Json> put_record(const Record& record) {
+std::vector<Json> put_record(const Secret& secret, const Record& record) {
   const Spec& spec = record.spec;
-  const std::string value = record_value(record);
+  const std::string value = with_proof(secret, encode_value(record, order_of(record), format_of(record)));
   std::vector<Json> puts{txn::put(keys::kWorkloads + spec.name, value), mark_changed()};
   if (!spec.rack.empty()) puts.push_back(txn::put(keys::rack_records(spec.rack) + spec.name, value));
   return puts;
 }
 
-// Writes the record if the conditions hold, and ends with lookup_reads() either way.
-Txn record_write(const Record& record, std::vector<Json> conditions) {
+Txn claims_write(const Spec& spec) {
+  Txn write;
+  for (const std::string& claim : keys::claims(spec))
+    write.then.push_back(txn::put(claim, owner_value(spec)));
+  return write;
+}
+
+// Adds the record to what `write` writes, and ends with lookup_reads() either way.
+Txn record_write(const Secret& secret, const Record& record, Txn write) {
   const std::vector<Json> reads = lookup_reads(record.spec.name, record.spec.id);
-  Txn write{std::move(conditions), put_record(record), reads};
+  std::ranges::move(put_record(secret, record), std::back_inserter(write.then));
+  write.otherwise = reads;
   write.then.insert(write.then.end(), reads.begin(), reads.end());
   return write;
 }
 
-Result<Lookup> decode_found(const KeyValue& entry, const Range& restore) {
-  return Lookup{.record = CCR_TRY(decode_record(entry)), .revision = revision_of(entry, restore)};
+Result<Lookup> decode_found(const Secret& secret, const KeyValue& entry, const Range& restore) {
+  return Lookup{.record = CCR_TRY(decode_record(entry)),
+                .revision = revision_of(entry, restore),
+                .lacks_proof = lacks_proof(secret, entry.value)};
 }
 
 // A fleet's take a third of a second on one core.
-std::vector<Result<Lookup>> decode_all(const std::vector<KeyValue>& entries, const Range& restore) {
+std::vector<Result<Lookup>> decode_all(const Secret& secret, const std::vector<KeyValue>& entries,
+                                       const Range& restore) {
   std::vector<Result<Lookup>> decoded(entries.size());
   const auto decode_from = [&](size_t first) {
     for (size_t index = first; index < std::min(first + kRecordsPerThread, entries.size()); ++index)
-      decoded[index] = decode_found(entries[index], restore);
+      decoded[index] = decode_found(secret, entries[index], restore);
   };
   std::vector<std::future<void>> others;
   for (size_t first = kRecordsPerThread; first < entries.size(); first += kRecordsPerThread)
@@ -121,10 +123,10 @@ std::vector<Result<Lookup>> decode_all(const std::vector<KeyValue>& entries, con
   return decoded;
 }
 
-Result<Lookup> decode_lookup(const TxnResult& result, WorkloadId id) {
+Result<Lookup> decode_lookup(const Secret& secret, const TxnResult& result, WorkloadId id) {
   if (result.ranges[1].first() != nullptr) return Lookup{.state = Lookup::State::kDeleted};
   if (result.ranges[0].first() == nullptr) return Lookup{.state = Lookup::State::kMissing};
-  Lookup lookup = CCR_TRY(decode_found(*result.ranges[0].first(), result.ranges[3]));
+  Lookup lookup = CCR_TRY(decode_found(secret, *result.ranges[0].first(), result.ranges[3]));
   if (lookup.record.spec.id != id) return Lookup{.state = Lookup::State::kMissing};
   for (const KeyValue& entry : result.ranges[2].entries) {
     if (entry.key != keys::floor(id, lookup.record.generation)) continue;
@@ -134,19 +136,27 @@ Result<Lookup> decode_lookup(const TxnResult& result, WorkloadId id) {
 }
 
 // `call` ends with lookup_reads().
-Result<Lookup> look_up_by(Etcd& etcd, const std::string& name, WorkloadId id,
+Result<Lookup> look_up_by(Etcd& etcd, const Secret& secret, const std::string& name, WorkloadId id,
                           const std::function<Result<TxnResult>()>& call) {
-  return decode_lookup(CCR_TRY(etcd.unless_restored(call, lookup_reads(name, id))), id);
+  return decode_lookup(secret, CCR_TRY(etcd.unless_restored(call, lookup_reads(name, id))), id);
+}
+
+Result<Lookup> write_if_unchanged(Etcd& etcd, const Secret& secret, const Record& record, int64_t revision,
+                                  Txn also) {
+  const Spec& spec = record.spec;
+  std::ranges::move(is_unchanged(spec.name, revision), std::back_inserter(also.when));
+  const Txn write = record_write(secret, record, std::move(also));
+  return look_up_by(etcd, secret, spec.name, spec.id, [&] { return etcd.commit(write, Urgency::kFailover); });
 }
 
 // Revisions start again when etcd is rebuilt, so a stale one could match by chance. Versions do not.
 // A record without notaries never replaces one that has them.
-Result<Lookup> write_over(Etcd& etcd, const Record& record, int64_t revision, uint64_t version_limit) {
+Result<Lookup> write_over(Etcd& etcd, const Secret& secret, const Record& record, int64_t revision,
+                          uint64_t version_limit, const Txn& also = {}) {
   const Spec& spec = record.spec;
   const auto write_if = [&](std::vector<Json> conditions) {
-    std::ranges::move(is_unchanged(spec.name, revision), std::back_inserter(conditions));
-    const Txn write = record_write(record, std::move(conditions));
-    return look_up_by(etcd, spec.name, spec.id, [&] { return etcd.commit(write, Urgency::kFailover); });
+    conditions.insert(conditions.end(), also.when.begin(), also.when.end());
+    return write_if_unchanged(etcd, secret, record, revision, {std::move(conditions), also.then});
   };
   if (!record.has_notaries()) return write_if(is_version_below(spec, version_limit));
   const auto write_over_format = [&](uint64_t format) {
@@ -176,7 +186,29 @@ Result<> check_claim(const Spec& spec, size_t index, const Range& claim) {
   return taken(fmt::format("{} belongs to the workload {}", spec.claims()[index], owner));
 }
 
+// Conditions that hold until one of its claims changes hands.
+Result<std::vector<Json>> while_unclaimed(Etcd& etcd, const Spec& spec) {
+  const std::vector<std::string> claims = keys::claims(spec);
+  std::vector<Json> steps(claims.size());
+  std::ranges::transform(claims, steps.begin(), txn::get);
+  const TxnResult result = CCR_TRY(etcd.read(steps));
+  for (size_t index = 0; index < claims.size(); ++index) {
+    CCR_TRY(check_claim(spec, index, result.ranges[index]));
+    steps[index] = txn::revision_is(claims[index], result.ranges[index].revision());
+  }
+  return steps;
+}
+
 }  // namespace
+
+std::string owner_value(const Spec& spec) { return encode_value(spec.name, order_of(spec.id, 0)); }
+
+std::vector<Json> is_unchanged(const std::string& name, int64_t revision) {
+  const std::string key = keys::kWorkloads + name;
+  if (revision < 0)
+    return {txn::revision_is(keys::kRestored, -revision), txn::revision_below(key, -revision)};
+  return {txn::revision_is(key, revision), txn::revision_below(keys::kRestored, revision)};
+}
 
 // Missing fields get defaults, so nearly any object would pass for a record. One with a wrong order must not
 // be sealed, since no swap could replace it.
@@ -202,32 +234,44 @@ Directory::Directory(std::unique_ptr<Etcd> etcd)
 Directory::~Directory() = default;
 
 Result<Lookup> Directory::lookup(const std::string& name, WorkloadId id) {
-  return look_up_by(*etcd_, name, id,
+  return look_up_by(*etcd_, secret_, name, id,
                     [&] { return etcd_->read(lookup_reads(name, id), Urgency::kFailover); });
 }
 
 Result<Lookup> Directory::lookup_if_writable(const std::string& name, WorkloadId id) {
   const Duration slack = etcd_->stretch(WriteProof::kInterval) - WriteProof::kInterval;  // a Contact has none
-  return look_up_by(*etcd_, name, id, [&] {
+  return look_up_by(*etcd_, secret_, name, id, [&] {
     return etcd_->read_if_writable(lookup_reads(name, id), Urgency::kFailover, slack);
   });
 }
 
 Result<Lookup> Directory::swap(const Record& record, int64_t expected_revision) {
-  return write_over(*etcd_, record, expected_revision, record.version);
+  return write_over(*etcd_, secret_, record, expected_revision, record.version);
+}
+
+Result<Lookup> Directory::swap_and_claim(const Record& record, int64_t expected_revision) {
+  Txn claims = claims_write(record.spec);
+  claims.when = CCR_TRY(while_unclaimed(*etcd_, record.spec));
+  return write_over(*etcd_, secret_, record, expected_revision, record.version, claims);
 }
 
 Result<Lookup> Directory::put_back(const Record& sealed, int64_t expected_revision) {
-  return write_over(*etcd_, sealed, expected_revision, sealed.version + 1);
+  return write_over(*etcd_, secret_, sealed, expected_revision, sealed.version + 1,
+                    claims_write(sealed.spec));
+}
+
+Result<Lookup> Directory::put_over_unproven(const Record& held, int64_t expected_revision) {
+  return write_if_unchanged(*etcd_, secret_, held, expected_revision, claims_write(held.spec));
 }
 
 Result<Lookup> Directory::replace(const UnreadableRecord& damaged, const Record& record) {
   const Spec& spec = record.spec;
   if (damaged.is_newer) return fail("{}", damaged.problem);
   // The port's key tells this workload from a namesake that was deleted.
-  const Txn write = record_write(record, {txn::revision_is(keys::kWorkloads + spec.name, damaged.revision),
-                                          txn::value_is(keys::claims(spec).front(), owner_value(spec))});
-  return decode_lookup(CCR_TRY(etcd_->commit(write)), spec.id);
+  const Txn write = record_write(secret_, record,
+                                 {{txn::revision_is(keys::kWorkloads + spec.name, damaged.revision),
+                                   txn::value_is(keys::claims(spec).front(), owner_value(spec))}});
+  return decode_lookup(secret_, CCR_TRY(etcd_->commit(write)), spec.id);
 }
 
 Result<Lookup> Directory::create(const Record& record) { return insert(record, record.primary.host); }
@@ -235,13 +279,12 @@ Result<Lookup> Directory::put_back_lost(const Record& record) { return insert(re
 
 Result<Lookup> Directory::insert(const Record& record, const std::string& unless_draining) {
   const Spec& spec = record.spec;
-  Txn write = record_write(record, {});
+  Txn write = record_write(secret_, record, claims_write(spec));
   const std::vector<std::string> claims = keys::claims(spec);
   const std::string draining = keys::kDraining + unless_draining;
   write.otherwise.push_back(txn::get(draining));
   for (const std::string& claim : claims) {
     write.when.push_back(txn::revision_is(claim, 0));
-    write.then.push_back(txn::put(claim, owner_value(spec)));
     write.otherwise.push_back(txn::get(claim));
   }
   for (const std::string& key : {keys::kWorkloads + spec.name, keys::tombstone(spec.id), draining})
@@ -250,7 +293,7 @@ Result<Lookup> Directory::insert(const Record& record, const std::string& unless
   write.then.push_back(txn::erase(keys::claimant(spec.id)));
   for (int race = 0; race < kMaxCreateRaces; ++race) {
     const TxnResult result = CCR_TRY(etcd_->commit(write));
-    Lookup lookup = CCR_TRY(decode_lookup(result, spec.id));
+    Lookup lookup = CCR_TRY(decode_lookup(secret_, result, spec.id));
     if (lookup.state == Lookup::State::kFound) return lookup;
     if (lookup.state == Lookup::State::kDeleted) return taken(spec.name + " has been deleted");
     if (result.ranges[0].first() != nullptr)
@@ -297,7 +340,7 @@ Result<> Directory::raise_floor(WorkloadId id, uint64_t generation, uint64_t pro
 Result<std::optional<Lookup>> Directory::find(const std::string& name) {
   const TxnResult result = CCR_TRY(read_records(*etcd_, txn::get(keys::kWorkloads + name)));
   if (result.ranges[0].first() == nullptr) return std::nullopt;
-  return CCR_TRY(decode_found(*result.ranges[0].first(), result.ranges[1]));
+  return CCR_TRY(decode_found(secret_, *result.ranges[0].first(), result.ranges[1]));
 }
 
 Result<bool> Directory::is_deleted(WorkloadId id) {
@@ -313,49 +356,14 @@ Result<bool> Directory::is_deleted_with_secret(WorkloadId id) {
 }
 
 Result<> Directory::check_unclaimed(const Spec& spec) {
-  std::vector<Json> reads;
-  for (const std::string& key : keys::claims(spec)) reads.push_back(txn::get(key));
-  const TxnResult result = CCR_TRY(etcd_->read(std::move(reads)));
-  for (size_t index = 0; index < result.ranges.size(); ++index)
-    CCR_TRY(check_claim(spec, index, result.ranges[index]));
-  return {};
-}
-
-Result<> Directory::claim_ports(const Spec& spec) {
-  Txn write{.when = {txn::revision_is(keys::tombstone(spec.id), 0)}};
-  for (const std::string& claim : keys::claims(spec))
-    write.then.push_back(txn::nested({{txn::revision_is(claim, 0)}, {txn::put(claim, owner_value(spec))}}));
-  if (!CCR_TRY(etcd_->commit(write)).succeeded) return fail("{} has been deleted", spec.name);
-  return check_unclaimed(spec);
-}
-
-Result<> Directory::free_ports_but(const Spec& spec, const std::vector<uint16_t>& kept) {
-  const TxnResult claims = CCR_TRY(etcd_->read({txn::get_prefix(keys::kPorts)}));
-  for (const KeyValue& claim : claims.ranges[0].entries) {
-    const auto is_kept = [&](uint16_t port) { return claim.key == keys::kPorts + std::to_string(port); };
-    if (claim.value == owner_value(spec) && std::ranges::none_of(kept, is_kept))
-      CCR_TRY(etcd_->commit({{txn::revision_is(claim.key, claim.revision)}, {txn::erase(claim.key)}}));
-  }
-  return {};
-}
-
-Result<> Directory::free_other_claims(const Spec& spec) {
-  const std::vector<std::string> kept = keys::claims(spec);
-  const TxnResult all =
-      CCR_TRY(etcd_->read({txn::get_prefix(keys::kAddresses), txn::get_prefix(keys::kPorts)}));
-  for (const Range& range : all.ranges) {
-    for (const KeyValue& claim : range.entries) {
-      if (claim.value == owner_value(spec) && std::ranges::count(kept, claim.key) == 0)
-        CCR_TRY(etcd_->commit({{txn::revision_is(claim.key, claim.revision)}, {txn::erase(claim.key)}}));
-    }
-  }
+  CCR_TRY(while_unclaimed(*etcd_, spec));
   return {};
 }
 
 Result<Listing> Directory::list_each() {
   const TxnResult result = CCR_TRY(read_records(*etcd_, txn::get_prefix(keys::kWorkloads)));
   const std::vector<KeyValue>& entries = result.ranges[0].entries;
-  std::vector<Result<Lookup>> decoded = decode_all(entries, result.ranges[1]);
+  std::vector<Result<Lookup>> decoded = decode_all(secret_, entries, result.ranges[1]);
   Listing listing;
   for (size_t index = 0; index < entries.size(); ++index) {
     const KeyValue& entry = entries[index];

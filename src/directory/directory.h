@@ -4,7 +4,7 @@
 // Each change is one transaction, and is safe to apply twice.
 //   Create: if the name, the port and the id's tombstone are absent, it writes the record and the port.
 //   Swap: if `mod_revision` is as expected, no restore was marked since the read, and the stored record has
-//     the same id and a lower rank.
+//     the same id and a lower rank. One that changes ports or an address also claims those (claims.h).
 //   Remove: writes the tombstone, and removes the floors, and the record and port if they have this id.
 // Under an alarm etcd answers reads and refuses writes. So once in 2 s a host makes a look-up as a write: a
 // put to `probe` whose condition never holds. An election renews every lease, so each day's first event also
@@ -60,7 +60,8 @@ struct Listing {
 
 class Directory {
  public:
-  // Checks the configuration, but does not contact etcd. `secret` signs tombstones, and checks them.
+  // Checks the configuration, but does not contact etcd. `secret` signs records and tombstones, and checks
+  // them.
   static Result<std::unique_ptr<Directory>> open(const Config& config,
                                                  std::optional<net::Security> secret = {});
   ~Directory();
@@ -73,8 +74,12 @@ class Directory {
   // Writes `record` if the stored one has that revision, the same id and a lower rank. Won or lost, it
   // returns what is there afterwards. After an error the swap may still apply.
   Result<protocol::Lookup> swap(const protocol::Record& record, int64_t expected_revision);
-  // The same, but also over a beaten record of an equal rank.
+  // The same, together with its claims. Fails with EEXIST if another workload has one.
+  Result<protocol::Lookup> swap_and_claim(const protocol::Record& record, int64_t expected_revision);
+  // As swap, but also over a beaten record of an equal rank, and with its claims, whoever had them.
   Result<protocol::Lookup> put_back(const protocol::Record& sealed, int64_t expected_revision);
+  // The same over a record of any rank, which nobody may sign (N8).
+  Result<protocol::Lookup> put_over_unproven(const protocol::Record& held, int64_t expected_revision);
   // Writes `record` over a damaged one, unless that has changed, and returns what is there afterwards.
   Result<protocol::Lookup> replace(const UnreadableRecord& damaged, const protocol::Record& record);
   // Fails with EEXIST if the name or port is another workload's, or this id was removed. Repeating it is
@@ -95,11 +100,7 @@ class Directory {
   Result<Listing> list_each();
   Result<bool> is_deleted(protocol::WorkloadId id);
   Result<bool> is_deleted_with_secret(protocol::WorkloadId id);  // any writer to etcd can leave a tombstone
-  // For `ccr set --port`: the first comes before its swap, and the second frees all others that it has.
-  Result<> claim_ports(const protocol::Spec& spec);  // or its address
-  Result<> free_ports_but(const protocol::Spec& spec, const std::vector<uint16_t>& kept);
-  Result<> check_unclaimed(const protocol::Spec& spec);    // EEXIST if another has its address or a port
-  Result<> free_other_claims(const protocol::Spec& spec);  // after `ccr set --address`, with the new spec
+  Result<> check_unclaimed(const protocol::Spec& spec);  // EEXIST if another has its address or a port
 
   // Calls back on this thread until `stop`: once with every record as soon as etcd answers, even if there
   // are none, and then with what changed. Outlasts any failure of etcd. A workload is removed only if it is

@@ -22,6 +22,9 @@ inline const std::string kRacks = "/ccr/racks/";
 inline const std::string kRackRecords = "/ccr/rack-records/";  // only watched, and never trusted alone
 inline const std::string kGateways = "/ccr/gateways/";
 inline const std::string kDraining = "/ccr/draining/";
+inline const std::string kDrainSet = "/ccr/drain-set/";  // written with each drain, and each undoing of one
+inline const std::string kFounded = "/ccr/founded";      // see founding.h
+inline const std::string kTombstones = "/ccr/tombstones/";
 inline const std::string kPorts = "/ccr/ports/";
 inline const std::string kFiles = "/ccr/files/";
 inline const std::string kEvents = "/ccr/events/";
@@ -45,7 +48,7 @@ inline std::vector<std::string> claims(const protocol::Spec& spec) {
   for (const uint16_t port : spec.ports()) all.push_back(kPorts + std::to_string(port));
   return all;
 }
-inline std::string tombstone(protocol::WorkloadId id) { return fmt::format("/ccr/tombstones/{:016x}", id); }
+inline std::string tombstone(protocol::WorkloadId id) { return fmt::format("{}{:016x}", kTombstones, id); }
 inline std::string signature(protocol::WorkloadId id) { return fmt::format("/ccr/signatures/{:016x}", id); }
 inline std::string floors(protocol::WorkloadId id) { return fmt::format("/ccr/floors/{:016x}/", id); }
 inline std::string floor(protocol::WorkloadId id, uint64_t generation) {
@@ -95,5 +98,9 @@ std::vector<T> decode_readable(const Range& range) {
 }
 
 Result<protocol::Record> decode_record(const KeyValue& entry);
+std::vector<Json> drain_writes(const std::string& mark, bool is_draining);
+std::string owner_value(const protocol::Spec& spec);  // of each of its claims
+// The conditions that a Lookup::revision stands for.
+std::vector<Json> is_unchanged(const std::string& name, int64_t revision);
 
 }  // namespace ccr::directory

@@ -102,9 +102,14 @@ Result<std::vector<GatewayInfo>> Directory::gateways_named(const std::string& na
   return gateways;
 }
 
+std::vector<Json> drain_writes(const std::string& mark, bool is_draining) {
+  const std::string key = keys::kDraining + mark;
+  return {is_draining ? txn::put(key, encode_value(true)) : txn::erase(key),
+          txn::put(keys::kDrainSet + mark, encode_value(nullptr))};
+}
+
 Result<> Directory::set_draining(const std::string& host, bool draining) {
-  const std::string key = keys::kDraining + host;
-  CCR_TRY(etcd_->commit({.then = {draining ? txn::put(key, encode_value(true)) : txn::erase(key)}}));
+  CCR_TRY(etcd_->commit({.then = drain_writes(host, draining)}));
   return {};
 }
 

@@ -53,11 +53,9 @@ Clients::Clients(net::Loop& loop, Intake& intake, const ClientLimits& limits, pr
       limits_(limits),
       stream_(stream),
       counters_(counters),
+      spec_(stream.record().spec),
       listeners_(loop, std::bind_front(&Clients::admit, this)),
-      proxied_(loop, limits.proxies, counters, [this](Fd socket, const std::string& address) {
-        const PortMapping mapping = mapping_of(socket, stream_.record().spec);
-        open(std::move(socket), address, mapping);
-      }) {}
+      proxied_(loop, limits.proxies, counters, std::bind_front(&Clients::open, this)) {}
 
 Clients::~Clients() {
   if (!owned_) return;
@@ -69,13 +67,14 @@ void Clients::listen(std::vector<Fd> listeners) {
   listeners_.take_arrivals(SOMAXCONN);  // closing would reset those that wait
   listeners_.close();
   stream_.set_draining(listeners.empty());
-  for (Fd& listener : listeners) listeners_.add(std::move(listener), stream_.record().spec);
+  for (Fd& listener : listeners) listeners_.add(std::move(listener));
 }
 
 void Clients::change_ports(std::vector<Fd> added, const protocol::Spec& spec) {
   listeners_.take_arrivals(SOMAXCONN);
+  spec_ = spec;
   listeners_.keep_only(spec);
-  for (Fd& listener : added) listeners_.add(std::move(listener), spec);
+  for (Fd& listener : added) listeners_.add(std::move(listener));
 }
 
 std::vector<std::string> Clients::addresses(size_t most) const {
@@ -127,7 +126,7 @@ bool Clients::may_take(int descriptor) const {
   return descriptor < limits_.descriptor || std::cmp_less(count(), left);
 }
 
-void Clients::admit(Fd socket, const net::SocketAddress& peer, PortMapping mapping) {
+void Clients::admit(Fd socket, const net::SocketAddress& peer) {
   tune(socket);
   if (!may_take(socket.get())) {
     counters_.refused.add();
@@ -135,10 +134,13 @@ void Clients::admit(Fd socket, const net::SocketAddress& peer, PortMapping mappi
   }
   const net::Address address = peer.numeric();
   if (proxied_.is_proxy(address)) return proxied_.add(std::move(socket), address.text());
-  open(std::move(socket), address.text(), mapping);
+  open(std::move(socket), address.text());
 }
 
-void Clients::open(Fd socket, const std::string& address, PortMapping mapping) {
+// Its port may have closed while its PROXY header was on the way.
+void Clients::open(Fd socket, const std::string& address) {
+  const PortMapping mapping = spec_.mapping_of(net::local_address(socket.get()).port);
+  if (mapping.port == 0) return net::reset_now(socket.get());
   counters_.accepted.add();
   attach(add(stream_.open({address, mapping}), address), std::move(socket));
 }

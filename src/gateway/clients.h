@@ -95,8 +95,8 @@ class Clients {
   using Line = std::vector<Client*>;
 
   bool may_take(int descriptor) const;
-  void admit(Fd socket, const net::SocketAddress& peer, PortMapping mapping);
-  void open(Fd socket, const std::string& address, PortMapping mapping);
+  void admit(Fd socket, const net::SocketAddress& peer);
+  void open(Fd socket, const std::string& address);
   Client& add(ConnectionId id, std::string peer, protocol::Connection::State state = {});
   void attach(Client& client, Fd socket);
   static void tune(const Fd& socket);
@@ -144,6 +144,7 @@ class Clients {
   Replies replies_;
   uint64_t total_backlog_ = 0;
   Bytes read_buffer_ = Bytes(kMaxEventData);
+  protocol::Spec spec_;  // whose ports it serves
   Listeners listeners_;
   Proxied proxied_;
   std::string last_failed_dial_;  // which is not logged again

@@ -12,6 +12,7 @@
 #include "base/thread.h"
 #include "directory/etcd.h"
 #include "directory/outwait.h"
+#include "directory/own_drain.h"
 #include "directory/registration.h"
 #include "gateway/exporter.h"
 #include "gateway/handover.h"
@@ -48,12 +49,15 @@ class Gateway {
           std::string bind, std::string machine, int descriptors, ServedRecords* served)
       : options_(options),
         directory_(directory),
+        drain_(directory, directory::GatewayInfo::mark_of(options.name),
+               options.data.empty() ? Path() : options.data / ("drained-gateway-" + options.name)),
         prober_(security),
         beats_(security),
         surroundings_{
             .security = security,
             .recheck_etcd = [this] { wants_recheck_ = true; },
             .object = [this](const protocol::Record& known) { objections_.add(known); },
+            .on_other_ports = [this] { loop_.mailbox().wake(); },
             // Clients may fill three quarters. The rest are kept, so that a failover can always dial.
             .descriptor_limit = descriptors - descriptors / 4,
             .name = options.name,
@@ -80,7 +84,7 @@ class Gateway {
       CCR_TRY(start_exporter());
       CCR_TRY(start_registration(stop));
       CCR_TRY(directory::outwait_etcd(
-          [this] { return is_marked().map([this](bool on) { set_draining(on); }); }, stop));
+          [this] { return drain_.read().map([this](bool on) { set_draining(on); }); }, stop));
       CCR_TRY(start_followers());
     }
     spdlog::info("gateway {} serves on {}", info_.name, info_.address);
@@ -126,7 +130,7 @@ class Gateway {
     if (old.address != info_.address || !info_.serves_racks(old.rack))
       return fail("it has --bind {} and --rack '{}', which must stay, though racks may be added", old.address,
                   old.rack);
-    set_draining(CCR_TRY(is_marked()));
+    set_draining(CCR_TRY(drain_.read()));
     Takeover takeover = CCR_TRY(Takeover::begin(old.id, surroundings_.security));
     if (takeover.old_metrics_address() != metrics_address()) CCR_TRY(start_exporter());
     predecessor_ = old.id;
@@ -197,7 +201,7 @@ class Gateway {
                                   stop)) {
         objections_.raise(directory_);
         judge_reach();
-        if (const Result<bool> marked = is_marked())
+        if (const Result<bool> marked = drain_.read())
           loop_.mailbox().post([this, on = *marked] { set_draining(on); });
       }
     }));
@@ -252,10 +256,6 @@ class Gateway {
     return listings;
   }
 
-  Result<bool> is_marked() const {
-    return directory_.is_draining(directory::GatewayInfo::mark_of(options_.name));
-  }
-
   void set_draining(bool draining) {
     if (draining == (options_.metrics->draining.get() != 0)) return;
     spdlog::info("{}", draining ? "draining: accepts no more connections" : "accepts connections again");
@@ -265,6 +265,7 @@ class Gateway {
 
   const Options& options_;
   directory::Directory& directory_;
+  directory::OwnDrain drain_;  // the mark follower's, once that runs
   peers::Prober prober_;
   peers::Beats beats_;
   std::atomic<bool> wants_recheck_ = false;

@@ -14,22 +14,11 @@ Result<std::vector<Fd>> open_ports(const net::SocketAddress& first, const protoc
   return listeners;
 }
 
-PortMapping mapping_of(const Fd& socket, const protocol::Spec& spec) {
-  return spec.mapping_of(net::local_address(socket.get()).port);
-}
-
-void Listeners::add(Fd listener, const protocol::Spec& spec) {
-  const int fd = listener.get();
-  mappings_[fd] = mapping_of(listener, spec);
-  acceptors_.emplace_back(loop_, std::move(listener), [this, fd](Fd socket, const net::SocketAddress& peer) {
-    on_arrival_(std::move(socket), peer, mappings_.at(fd));
-  });
-}
+void Listeners::add(Fd listener) { acceptors_.emplace_back(loop_, std::move(listener), on_arrival_); }
 
 void Listeners::keep_only(const protocol::Spec& spec) {
   acceptors_.remove_if([&](const net::Acceptor& acceptor) {
     const uint16_t port = net::local_address(acceptor.listener()).port;
-    mappings_[acceptor.listener()] = spec.mapping_of(port);
     if (std::ranges::count(spec.ports(), port) != 0) return false;
     ::shutdown(acceptor.listener(), SHUT_RD);
     return true;

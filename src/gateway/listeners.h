@@ -2,7 +2,6 @@
 #pragma once
 
 #include <list>
-#include <map>
 
 #include "net/socket.h"
 #include "protocol/record/record.h"
@@ -11,16 +10,15 @@ namespace ccr::gateway {
 
 // `first` has the workload's first port.
 Result<std::vector<Fd>> open_ports(const net::SocketAddress& first, const protocol::Spec& spec);
-PortMapping mapping_of(const Fd& socket, const protocol::Spec& spec);  // by its local port
 
 class Listeners {
  public:
-  using OnArrival = std::function<void(Fd socket, const net::SocketAddress& peer, PortMapping mapping)>;
+  using OnArrival = std::function<void(Fd socket, const net::SocketAddress& peer)>;
 
   Listeners(net::Loop& loop, OnArrival on_arrival) : loop_(loop), on_arrival_(std::move(on_arrival)) {}
 
-  void add(Fd listener, const protocol::Spec& spec);
-  void keep_only(const protocol::Spec& spec);  // its ports, as it maps them now
+  void add(Fd listener);
+  void keep_only(const protocol::Spec& spec);  // its ports
   void close();                                // also for any other process that has them
   void set_paused(bool paused);
   bool are_paused() const { return !acceptors_.empty() && acceptors_.front().is_paused(); }
@@ -31,7 +29,6 @@ class Listeners {
   net::Loop& loop_;
   OnArrival on_arrival_;
   std::list<net::Acceptor> acceptors_;
-  std::map<int, PortMapping> mappings_;  // by listener
 };
 
 }  // namespace ccr::gateway

@@ -33,7 +33,7 @@ void Ports::clear() {
 void Ports::apply(const directory::WorkloadChanges& changes) {
   for (const protocol::WorkloadId id : changes.removed) {
     if (const auto removed = ports_.extract(id))
-      spdlog::info("{}: deleted, or served at an address", removed.mapped().record.spec.name);
+      spdlog::info("{}: deleted, or served at an address", removed.mapped().record().spec.name);
   }
   for (const protocol::Record& record : changes.changed) {
     if (const Port& port = note(record); port.workload) port.workload->update(record);
@@ -43,15 +43,27 @@ void Ports::apply(const directory::WorkloadChanges& changes) {
 
 Ports::Port& Ports::note(const protocol::Record& record) {
   Port& port = ports_[record.spec.id];
-  port.record = record;
+  port.listed = record;
   if (!port.counters) {
     port.counters = std::make_shared<WorkloadCounters>();
     port.counters->workload = record.spec.name;
+    if (surroundings_.served != nullptr) port.sealed = surroundings_.served->last(record.spec.id);
   }
   return port;
 }
 
+void Ports::take_sealed_records() {
+  for (auto& [id, port] : ports_) {
+    if (!port.workload) continue;
+    if (std::optional<protocol::Record> sealed = port.workload->take_sealed())
+      port.sealed = std::move(sealed);
+  }
+  if (std::erase_if(ports_, [](const auto& one) { return one.second.record().spec.has_address(); }) > 0)
+    publish_counters();
+}
+
 void Ports::start_missing() {
+  take_sealed_records();
   for (auto& [id, port] : ports_) {
     if (!draining_ && !port.listens) open(port);
     if (!draining_ && port.listens) follow_record(port);
@@ -64,24 +76,24 @@ void Ports::start_missing() {
 }
 
 void Ports::open(Port& port) {
-  const net::Address address{bind_, port.record.spec.port};
+  const net::Address address{bind_, port.record().spec.port};
   const Result<> listening = listen(port, address);
   port.listens = listening.has_value();
   if (listening) {
     port.failure.clear();
     port.open.clear();
-    for (const uint16_t number : port.record.spec.ports()) port.open[number] = 0;
-    spdlog::info("{}: listening on {}", port.record.spec.name, address.text());
+    for (const uint16_t number : port.record().spec.ports()) port.open[number] = 0;
+    spdlog::info("{}: listening on {}", port.record().spec.name, address.text());
   } else if (port.failure != listening.error().message) {
     port.failure = listening.error().message;
-    spdlog::warn("{}: {}; will keep trying", port.record.spec.name, port.failure);
+    spdlog::warn("{}: {}; will keep trying", port.record().spec.name, port.failure);
   }
 }
 
 // After `ccr set --port`. A port that is given up closes even if another cannot open, since it may soon be
 // another workload's.
 void Ports::follow_record(Port& port) {
-  const protocol::Spec& spec = port.record.spec;
+  const protocol::Spec& spec = port.record().spec;
   std::map<uint16_t, uint16_t> open;
   std::vector<Fd> added;
   std::string failure;
@@ -104,9 +116,11 @@ void Ports::follow_record(Port& port) {
 Result<> Ports::listen(Port& port, const net::Address& address) {
   const net::SocketAddress resolved = CCR_TRY(net::resolve(address));
   if (port.workload) {
-    port.workload->listen(CCR_TRY(open_ports(resolved, port.record.spec)));
+    std::vector<Fd> listeners = CCR_TRY(open_ports(resolved, port.record().spec));
+    port.workload->change_ports({}, port.record().spec);
+    port.workload->listen(std::move(listeners));
   } else {
-    port.workload = CCR_TRY(Workload::start(surroundings_, resolved, port.record, *port.counters));
+    port.workload = CCR_TRY(Workload::start(surroundings_, resolved, port.record(), *port.counters));
   }
   return {};
 }
@@ -123,7 +137,7 @@ void Ports::describe(directory::GatewayInfo& info) const {
     port.listens || draining_ ? info.serving.push_back(id) : info.failures.push_back({id, port.failure});
     if (port.listens) info.ports.insert(port.open.begin(), port.open.end());
     if (port.listens && !port.failure.empty()) info.failures.push_back({id, port.failure});
-    const protocol::Record& record = port.record;
+    const protocol::Record& record = port.record();
     const bool is_needed = port.listens || port.counters->connections.get() > 0;
     if (is_needed && should_serve(record) && port.counters->misses_primary(Clock::now())) {
       info.failures.push_back(
@@ -137,7 +151,7 @@ void Ports::describe(directory::GatewayInfo& info) const {
   }
   const Time deadline = Clock::now() + kListingLimit;
   for (auto& [port, answer] : asked) {
-    directory::ClientsLeft left{port->record.spec.name, port->counters->connections.get(), {}};
+    directory::ClientsLeft left{port->record().spec.name, port->counters->connections.get(), {}};
     if (answer.wait_until(deadline) == std::future_status::ready) left = answer.get();
     if (left.count > 0) info.left.push_back(std::move(left));
   }
@@ -146,9 +160,9 @@ void Ports::describe(directory::GatewayInfo& info) const {
 Reach Ports::reach(Time now) const {
   Reach reach;
   for (const auto& [id, port] : ports_) {
-    if (!port.listens || !should_serve(port.record)) continue;
+    if (!port.listens || !should_serve(port.record())) continue;
     if (port.counters->misses_primary(now - kListingDelay)) {
-      reach.missed.push_back({id, port.record.spec.name, port.record.primary.host});
+      reach.missed.push_back({id, port.record().spec.name, port.record().primary.host});
     } else {
       reach.reached.push_back(id);
     }
@@ -190,7 +204,9 @@ std::vector<std::future<Result<Bequest>>> Ports::pause(const Workload::Verdict& 
 
 Result<> Ports::inherit(Inheritance inheritance, const Workload::Verdict& verdict) {
   Port& port = note(inheritance.estate.stream.record);
-  if (port.workload) return fail("{} was offered twice", port.record.spec.name);
+  if (port.workload) return fail("{} was offered twice", port.record().spec.name);
+  if (port.listed.version != 0 && (!port.sealed || rank_of(port.listed) > rank_of(*port.sealed)))
+    port.sealed = port.listed;
   port.listens = inheritance.sockets.size() > inheritance.estate.client_sockets();
   for (size_t index = inheritance.estate.client_sockets(); index < inheritance.sockets.size(); ++index)
     port.open[net::local_address(inheritance.sockets[index].get()).port] = 0;

@@ -1,4 +1,8 @@
 // The workloads that a gateway should serve, and which of them it does. One thread.
+//
+// etcd may go back or be out of reach, so ports follow its record only while that is later than the last
+// sealed one that a copy has sent. Such a record may never be sealed, but the primary admits clients only by
+// its own.
 #pragma once
 
 #include <map>
@@ -30,7 +34,12 @@ class Ports {
 
  private:
   struct Port {
-    protocol::Record record;
+    const protocol::Record& record() const {
+      return sealed && rank_of(*sealed) >= rank_of(listed) ? *sealed : listed;
+    }
+
+    protocol::Record listed;
+    std::optional<protocol::Record> sealed;
     std::shared_ptr<WorkloadCounters> counters;
     std::unique_ptr<Workload> workload;
     bool listens = false;
@@ -41,6 +50,7 @@ class Ports {
   };
 
   Port& note(const protocol::Record& record);
+  void take_sealed_records();
   void open(Port& port);
   void follow_record(Port& port);
   Result<> listen(Port& port, const net::Address& address);

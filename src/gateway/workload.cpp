@@ -25,7 +25,7 @@ Result<std::unique_ptr<Workload>> Workload::start(const Surroundings& surroundin
     stream.record = surroundings.served->last(record.spec.id).value_or(stream.record);
   std::unique_ptr<Workload> workload = CCR_TRY(create(surroundings, stream, counters));
   workload->stream_.on_listed(record, Clock::now());
-  workload->clients_.listen(std::move(listeners));
+  workload->clients_.change_ports(std::move(listeners), record.spec);
   CCR_TRY(workload->start_thread());
   return workload;
 }
@@ -104,16 +104,28 @@ peers::Peers::Handlers Workload::link_handlers() {
 
 // A forced recovery is on the disk before its first reply, unless the disk has stalled. No failover waits.
 void Workload::on_roster(protocol::PeerId from, const protocol::Message& roster) {
-  const auto before = generation_of(stream_.record());
+  const auto before = rank_of(stream_.record());
+  const std::vector<PortMapping> ports = stream_.record().spec.mappings();
   stream_.on_message(from, roster, loop_->woke_at());
   const protocol::Record& record = stream_.record();
-  if (surroundings_.served == nullptr || record.version == 0) return;
+  if (record.version == 0) return;
+  if (rank_of(record) != before) {
+    const std::lock_guard lock(sealed_mutex_);
+    sealed_ = record;
+  }
+  if (record.spec.mappings() != ports) surroundings_.on_other_ports();
+  if (surroundings_.served == nullptr) return;
   surroundings_.served->note(record);
-  if (generation_of(record) != before) surroundings_.served->await_saved(record.spec.id, kDiskPatience);
+  if (generation_of(record) != before.first) surroundings_.served->await_saved(record.spec.id, kDiskPatience);
 }
 
 void Workload::update(const protocol::Record& record) {
   loop_->mailbox().post([this, record] { stream_.on_listed(record, loop_->woke_at()); });
+}
+
+std::optional<protocol::Record> Workload::take_sealed() {
+  const std::lock_guard lock(sealed_mutex_);
+  return std::exchange(sealed_, std::nullopt);
 }
 
 void Workload::listen(std::vector<Fd> listeners) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <future>
+#include <mutex>
 #include <thread>
 
 #include "directory/nodes.h"
@@ -19,7 +20,8 @@ struct Surroundings {
   net::Security security;
   std::function<void()> recheck_etcd;  // any thread calls it, and it must not block
   std::function<void(const protocol::Record&)> object = [](const auto&) {};  // likewise
-  int descriptor_limit = 0;                                                  // see ClientLimits
+  std::function<void()> on_other_ports = [] {};  // likewise: a sealed record has changed them
+  int descriptor_limit = 0;                      // see ClientLimits
   std::string name{};
   peers::Prober* prober = nullptr;
   peers::Beats* beats = nullptr;
@@ -42,7 +44,8 @@ class Workload final : private protocol::GatewayEnvironment {
   ~Workload() override = default;  // resets the clients, and frees the port
 
   void update(const protocol::Record& record);
-  void listen(std::vector<Fd> listeners);  // with none, it stops
+  std::optional<protocol::Record> take_sealed();  // the latest that a copy has sent since the last call
+  void listen(std::vector<Fd> listeners);         // with none, it stops
   void change_ports(std::vector<Fd> added, const protocol::Spec& spec);
   std::future<directory::ClientsLeft> list_clients();
   std::future<std::vector<Blob>> list_unsent_output();
@@ -90,6 +93,8 @@ class Workload final : private protocol::GatewayEnvironment {
   bool missed_standby_ = false;
   Verdict verdict_;  // valid while a handover is undecided
   std::packaged_task<Result<Bequest>()> wanted_bequest_;
+  std::mutex sealed_mutex_;
+  std::optional<protocol::Record> sealed_;
   std::jthread thread_;
 };
 

@@ -158,7 +158,8 @@ Result<> start_notary(Services& services) {
   services.notary = CCR_TRY(
       construct<notary::Service>(services.data / "notary", services.options.name, services.address().text(),
                                  std::bind_front(&directory::Contact::test, &services.etcd_contact)));
-  services.notary_upkeep.emplace(*services.notary, services.directory, services.notaries);
+  services.notary_upkeep.emplace(*services.notary, services.directory, services.notaries,
+                                 services.data / "drained");
   CCR_TRY(services.notaries.links().start());
   services.notary->await_first_save(kNotaryHeadStart);
   return {};

@@ -2,9 +2,9 @@
 
 #include <fmt/ranges.h>
 
-#include <condition_variable>
-
+#include "notary/provenance.h"
 #include "notary/roster.h"
+#include "notary/round.h"
 #include "protocol/record/sealing.h"
 
 namespace ccr::notary {
@@ -20,63 +20,20 @@ constexpr Duration kCopyPatience = 1s;  // a copy soon asks again
 constexpr Duration kPatience = 3s;
 constexpr int kFirstRecordRounds = 5;
 
-// Requests to several notaries, and their replies in the order of arrival. It may be dropped before the last.
-class Round {
- public:
-  struct Arrival {
-    std::string address;
-    Result<Reply::Body> reply;
-
-    template <typename T>
-    Result<T> as() const {
-      if (!reply) return tl::unexpected(reply.error());
-      if (const T* body = std::get_if<T>(&*reply)) return *body;
-      return fail("{} gave an answer of the wrong kind", address);
-    }
-  };
-
-  Round(Links& links, Duration timeout) : links_(links), timeout_(timeout) {}
-
-  void ask(const std::string& address, Request::Body request) {
-    links_.ask(address, std::move(request), timeout_, [inbox = inbox_, address](Result<Reply::Body> reply) {
-      const std::lock_guard lock(inbox->mutex);
-      inbox->arrivals.push_back({address, std::move(reply)});
-      inbox->has_arrived.notify_one();
-    });
-  }
-
-  Arrival next() {
-    std::unique_lock lock(inbox_->mutex);
-    inbox_->has_arrived.wait(lock, [&] { return !inbox_->arrivals.empty(); });
-    Arrival arrival = std::move(inbox_->arrivals.front());
-    inbox_->arrivals.pop_front();
-    return arrival;
-  }
-
- private:
-  struct Inbox {
-    std::mutex mutex;
-    std::condition_variable has_arrived;
-    std::deque<Arrival> arrivals;
-  };
-
-  Links& links_;
-  Duration timeout_;
-  std::shared_ptr<Inbox> inbox_ = std::make_shared<Inbox>();
-};
-
 // Carries out a Sealing's steps.
 class SealingDriver {
  public:
   SealingDriver(directory::Directory& directory, Links& links, Roster& roster, Duration patience)
       : directory_(directory), links_(links), roster_(roster), patience_(patience) {}
 
-  Result<Lookup> run(Sealing sealing, const Result<Lookup>& stored) {
-    Sealing::Step step = sealing.on_etcd(stored);
+  Result<Lookup> run(const Result<Lookup>& stored, const Record& known, protocol::CopyId self) {
+    Sealing sealing(known, self);
+    Sealing::Step step = sealing.on_etcd(vet(stored, known));
     while (!std::holds_alternative<Sealing::Done>(step)) {
       const auto* put = std::get_if<Sealing::PutBack>(&step);
-      step = put != nullptr ? sealing.on_etcd(directory_.put_back(put->record, put->revision))
-                            : collect(sealing, std::get<Sealing::Collect>(step));
+      step = put != nullptr
+                 ? sealing.on_etcd(vet(directory_.put_back(put->record, put->revision), put->record))
+                 : collect(sealing, std::get<Sealing::Collect>(step));
     }
     auto& [lookup, news] = std::get<Sealing::Done>(step);
     if (news) {
@@ -92,10 +49,19 @@ class SealingDriver {
   }
 
  private:
+  std::string address_to_ask(const Notary& notary) {
+    return asked_.emplace_back(notary, roster_.address_of(notary)).second;
+  }
+
+  Result<Lookup> vet(const Result<Lookup>& stored, const Record& known) {
+    return check_provenance(
+        {directory_, links_, std::bind_front(&SealingDriver::address_to_ask, this), patience_}, stored,
+        known);
+  }
+
   Sealing::Step collect(Sealing& sealing, const Sealing::Collect& step) {
     Round round(links_, patience_);
-    for (const Notary& notary : step.notaries)
-      round.ask(asked_.emplace_back(notary, roster_.address_of(notary)).second, step.request);
+    for (const Notary& notary : step.notaries) round.ask(address_to_ask(notary), step.request);
     while (true) {
       const Result<Signature> answer = round.next().as<Signature>();
       if (!answer && answer.error().code == EKEYREJECTED) secret_ = tl::unexpected(answer.error());
@@ -122,11 +88,11 @@ Client::~Client() = default;
 
 Result<Lookup> Client::seal(const Result<Lookup>& stored, const Record& known, protocol::CopyId self) {
   SealingDriver driver(directory_, *links_, *roster_, self != 0 ? kCopyPatience : kPatience);
-  Result<Lookup> lookup = driver.run(Sealing(known, self), stored);
+  Result<Lookup> lookup = driver.run(stored, known, self);
   if (!lookup || lookup->awaited.empty()) return lookup;
   if (lookup->state == Lookup::State::kUnsealed) CCR_TRY(driver.check_secret());
   roster_->refresh_if_due();
-  return driver.has_any_moved() ? driver.run(Sealing(known, self), stored) : lookup;
+  return driver.has_any_moved() ? driver.run(stored, known, self) : lookup;
 }
 
 Result<Lookup> Client::lookup(const protocol::Spec& spec) {
@@ -138,7 +104,10 @@ Result<Lookup> Client::lookup(const Record& known) {
 }
 
 Result<Lookup> Client::swap(const Lookup& parent, const Record& next) {
-  return seal(directory_.swap(next, parent.revision), parent.record);
+  const bool keeps_claims = next.spec.claims() == parent.record.spec.claims();
+  return seal(keeps_claims ? directory_.swap(next, parent.revision)
+                           : directory_.swap_and_claim(next, parent.revision),
+              parent.record);
 }
 
 Result<Lookup> Client::create(Record first) {

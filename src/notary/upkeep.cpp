@@ -24,7 +24,7 @@ bool may_have_failed(const protocol::NotaryEntry& entry) {
 
 void Upkeep::step(Time now) {
   const uint64_t connections = directory_.etcd().connections_opened();
-  if (connections != swept_connections_ && sweep(true)) swept_connections_ = connections;
+  if (connections != swept_connections_ && check_draining() && sweep(true)) swept_connections_ = connections;
   if (now < next_telling_) return;
   next_telling_ = now + kTellInterval;
   tell_former_notaries();
@@ -35,7 +35,7 @@ void Upkeep::step(Time now) {
 
 Result<> Upkeep::check_draining() {
   const std::lock_guard lock(mutex_);
-  service_.set_leaving(CCR_TRY(directory_.is_draining(service_.self().host)));
+  service_.set_leaving(CCR_TRY(drain_.read()));
   return {};
 }
 
@@ -67,7 +67,8 @@ Result<> Upkeep::compare(protocol::WorkloadId workload, const protocol::NotaryEn
   } else if (overrules(stored.record, *held)) {
     const Result<Lookup> sealed = client_.seal(stored);
     const bool is_sealed = sealed && sealed->state == Lookup::State::kFound && sealed->record.has_notaries();
-    service_.tell(protocol::SignRequest{is_sealed ? sealed->record : stored.record, is_sealed});
+    if (is_sealed || !stored.lacks_proof)
+      service_.tell(protocol::SignRequest{is_sealed ? sealed->record : stored.record, is_sealed});
   }
   return {};
 }

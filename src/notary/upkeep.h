@@ -4,6 +4,7 @@
 // block.
 #pragma once
 
+#include "directory/own_drain.h"
 #include "directory/routine.h"
 #include "notary/client.h"
 #include "notary/service.h"
@@ -12,8 +13,12 @@ namespace ccr::notary {
 
 class Upkeep {
  public:
-  Upkeep(Service& service, directory::Directory& directory, Client& client)
-      : service_(service), directory_(directory), client_(client) {}
+  // `drain_file` is as for an OwnDrain.
+  Upkeep(Service& service, directory::Directory& directory, Client& client, Path drain_file = {})
+      : service_(service),
+        directory_(directory),
+        client_(client),
+        drain_(directory, service.self().host, std::move(drain_file)) {}
 
   void step(Time now);  // from one thread, about once a second
   Result<> check_draining();
@@ -29,6 +34,7 @@ class Upkeep {
   directory::Directory& directory_;
   Client& client_;
   std::mutex mutex_;  // so that an older reading of the mark cannot undo a newer one
+  directory::OwnDrain drain_;
   Time next_telling_{};
   directory::Routine checks_{directory_.etcd(), 10s};
   directory::Routine sweeps_{directory_.etcd(), 1min};

@@ -3,6 +3,7 @@
 
 #include "directory/etcd.h"
 #include "directory/hosts_listed.h"
+#include "directory/own_drain.h"
 #include "tests/directory/records.h"
 #include "tests/directory/test_etcd.h"
 
@@ -30,6 +31,28 @@ class RestoredEtcd : public ::testing::Test {
   TestEtcd etcd;
   Lookup last;
 };
+
+TEST_F(RestoredEtcd, BringsBackNoDrainAndLosesNone) {
+  directory::Directory& store = *etcd.directory;
+  const auto daemon = [&](const std::string& name) {
+    return directory::OwnDrain(store, name, etcd.folder.path / name);
+  };
+  must(store.set_draining("undone", true));
+  const Path backup = etcd.back_up();
+  must(store.set_draining("undone", false));
+  for (const char* name : {"drained", "released"}) {
+    must(store.set_draining(name, true));
+    EXPECT_TRUE(must(daemon(name).read()));
+  }
+
+  etcd.restore(backup);
+  ASSERT_TRUE(look_afresh().predates_restore());
+  must(store.set_draining("released", false));
+  for (const std::string name : {"undone", "drained", "released"}) {
+    EXPECT_EQ(must(daemon(name).read()), name == "drained") << name;
+    EXPECT_EQ(must(store.is_draining(name)), name == "drained") << name;
+  }
+}
 
 TEST_F(RestoredEtcd, IsToldFromARestartByAProcessThatRemembersNothing) {
   const Path backup = etcd.back_up();

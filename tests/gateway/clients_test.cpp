@@ -21,6 +21,7 @@ namespace {
 class ClientsTest : public testing::Test {
  protected:
   void start(uint64_t client_buffer_bytes = 64 * kMiB) {
+    record.spec.port = port.address().port;
     record.spec.client_buffer_bytes = client_buffer_bytes;
     record.primary = primary->member();
     primary->set_record(record);
@@ -199,6 +200,7 @@ TEST_F(ClientsTest, OneWorkloadsClientsLeaveDescriptorsForAnothers) {
   WorkloadCounters other_counters{"other"};
   record.primary = other_primary.member();
   other_primary.set_record(record);
+  record.spec.port = other_port.address().port;
   const auto other =
       Workload::start(surroundings, net::resolve(other_port.address()).value(), record, other_counters)
           .value();

@@ -63,6 +63,38 @@ TEST_F(PortsTest, ADrainedGatewayReportsAMissedPrimaryWhileItHasClients) {
   EXPECT_THAT(after({}).failures.at(0).reason, HasSubstr("cannot reach the primary"));
 }
 
+TEST_F(PortsTest, PortsFollowTheSealedRecordWhenEtcdIsBehindOrGoesBack) {
+  const ReservedPort next;
+  protocol::Record sealed = record(7);
+  sealed.version = 2;
+  sealed.spec.port = next.address().port;
+  primary.set_record(sealed);
+  const auto open_ports = [&] { return after({}).ports; };
+  const std::map<uint16_t, uint16_t> wanted{{sealed.spec.port, sealed.spec.port}};
+  ports.apply({.changed = {record(7)}});
+  wait_until([&] { return open_ports() == wanted; });
+  EXPECT_TRUE(echoes(connect_plainly(next.address())));
+  ports.apply({.changed = {record(7)}});
+  EXPECT_EQ(open_ports(), wanted);
+}
+
+TEST_F(PortsTest, AProxysClientIsResetIfItsPortClosesBeforeItsHeader) {
+  surroundings.proxies.networks = {Network::parse("127.0.0.0/8").value()};
+  const ReservedPort admin;
+  protocol::Record both = record(7);
+  both.spec.port = admin.address().port;
+  both.spec.port_map = {{both.spec.port, 80}, {port.address().port, 90}};
+  after({.changed = {both}});
+  const Fd client = connect_plainly(port.address());
+  protocol::Record closed = both;
+  ++closed.version;
+  closed.spec.port_map.pop_back();
+  after({.changed = {closed}});
+  wait_until([&] { return net::resolve(port.address()).and_then(net::listen_on).has_value(); });
+  send_all(client, as_bytes("PROXY TCP4 192.0.2.1 192.0.2.2 5555 9000\r\nping"));
+  EXPECT_EQ(receive(client, 4), "");
+}
+
 TEST_F(PortsTest, ADeletedWorkloadResetsItsClientsAndFreesItsPort) {
   after({.changed = {record(7)}});
   const Fd client = connect_plainly(port.address());

@@ -7,7 +7,10 @@ namespace {
 
 class ClientTurnsTest : public protocol::LoneStream {
  protected:
-  ClientTurnsTest() { clients.listen(open_ports(net::resolve(port.address()).value(), {}).value()); }
+  ClientTurnsTest() {
+    const protocol::Spec spec{.port = port.address().port};
+    clients.change_ports(open_ports(net::resolve(port.address()).value(), spec).value(), spec);
+  }
 
   void serve_until(const std::function<bool()>& condition) {
     run_until(loop, [&] {

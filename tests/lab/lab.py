@@ -139,6 +139,10 @@ class Lab:
             )
         return self.children[-1]
 
+    def new_cluster(self):
+        """The flag that a new cluster's first `apply` needs, in a version that has it."""
+        return ["--new-cluster"] * ("--new-cluster" in self.ccr("apply", "--help")[1])
+
     def ccr(self, *argv, timeout=40):
         """The exit code and the output. A version that asks for `--yes` is given it."""
         try:

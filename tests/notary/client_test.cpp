@@ -4,6 +4,7 @@
 
 #include <gmock/gmock.h>
 
+#include "directory/claims.h"
 #include "directory/etcd.h"
 #include "directory/keys.h"
 #include "notary/roster.h"
@@ -112,6 +113,77 @@ TEST_F(NotaryClient, WhatEtcdHasLostOrRolledBackIsPutBack) {
   const notary::Holdings held = must(client_.read({one.address}, {}, 1min).at(one.address));
   EXPECT_EQ(held.notary, one);
   EXPECT_EQ(held.entries.at(1).record, last);
+}
+
+// `etcd_.directory` lacks the secret, as a stranger does, and writes no proof, as 0.6.0 does.
+TEST_F(NotaryClient, ARecordFromAWriterWithoutTheSecretIsReplacedAndNeverSigned) {
+  const Record sealed = must(client_.create(book_)).record;
+  start("f", "f");
+  for (const bool names_own_sealers : {false, true}) {
+    for (const Record& known : {sealed, Record{.spec = book_.spec, .version = 0}}) {
+      Record forged = protocol::descended_from(sealed, sealed);
+      forged.spec.port_map = {{9000, 7000}, {9666, 7001}};
+      if (names_own_sealers) forged.sealers = {hosts_.at("f").service.self()};
+      must(etcd_.directory->swap(forged, must(directory_->lookup("book", 1)).revision));
+      EXPECT_EQ(must(client_.lookup(known)).record, sealed);
+      EXPECT_EQ(must(directory_->lookup("book", 1)).record, sealed);
+    }
+  }
+  EXPECT_TRUE(hosts_.at("f").service.entries().empty());
+}
+
+TEST_F(NotaryClient, AForcedRecordWithoutAProofOnlyStopsTheWorkload) {
+  const Lookup first = must(client_.create(book_));
+  Record forged = first.record;
+  forged.generation_id = 1;
+  must(etcd_.directory->swap(forged, first.revision));
+  EXPECT_EQ(must(client_.lookup(first.record)).state, Lookup::State::kUnsealed);
+  notary::Service& service = hosts_.at("a").service;
+  ASSERT_TRUE(eventually([&] { return service.entries().contains(1); }));
+  notary::Upkeep(service, *directory_, client_).step(Clock::now());
+  EXPECT_EQ(service.entries().at(1).record, first.record);
+}
+
+TEST_F(NotaryClient, ARecordWithoutAProofIsFinishedIfOneNotaryHoldsItAndPutBackIfEtcdLosesIt) {
+  const Lookup first = must(client_.create(book_));
+  const Record second = protocol::descended_from(first.record, first.record);
+  must(etcd_.directory->swap(second, first.revision));
+  notary::Service& service = hosts_.at("e").service;
+  service.tell(protocol::SignRequest{second, false});
+  ASSERT_TRUE(eventually([&] { return service.entries()[1].record == second; }));
+  EXPECT_TRUE(must(newcomer().lookup(book_.spec)).is_latest);
+  erase(keys::kWorkloads + "book");
+  must(etcd_.directory->put_back_lost(first.record));
+  EXPECT_EQ(must(newcomer().lookup(book_.spec)).record, second);
+}
+
+TEST_F(NotaryClient, ClaimsAreWrittenWithTheRecordAndCountOnlyWhileItHasThem) {
+  const auto with_port = [](const Lookup& parent, uint16_t port) {
+    Record next = protocol::descended_from(parent.record, parent.record);
+    next.spec.port = port;
+    return next;
+  };
+  const auto is_free = [&](uint16_t port) {
+    const protocol::Spec third{.id = 3, .name = "third", .port = port};
+    for (const directory::Claim& claim : must(claims_in_the_way(*directory_, third)))
+      must(drop_if_void(*directory_, claim, must(client_.lookup(claim.owner))));
+    return directory_->check_unclaimed(third).has_value();
+  };
+  const Lookup first = must(client_.create(book_));
+  must(client_.create(record_of("other", 2, 9002)));
+  EXPECT_THAT(error_of(client_.swap(first, with_port(first, 9002))),
+              HasSubstr("belongs to the workload other"));
+  const Lookup moved = must(client_.swap(first, with_port(first, 9001)));
+  EXPECT_EQ(must(client_.swap(first, with_port(first, 9003))).record, moved.record);
+  EXPECT_TRUE(is_free(9000) && !is_free(9001) && is_free(9003));
+
+  erase(keys::kPorts + "9001");
+  roll_etcd_back_to(first.record);
+  EXPECT_TRUE(is_free(9000) && !is_free(9001));
+
+  const Lookup last = must(client_.lookup(book_.spec));
+  must(directory_->remove(must(client_.swap(last, with_port(last, 9004))).record.spec));
+  EXPECT_TRUE(is_free(9001) && is_free(9004) && !is_free(9002));
 }
 
 TEST_F(NotaryClient, ADeletionOutlastsAnOlderEtcd) {

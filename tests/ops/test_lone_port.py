@@ -1,8 +1,10 @@
 """Which port of a program with a main the clients of a lone --port reach."""
 
+import socket
+
 import pytest
 from harness.scope import wait_for
-from operating import Client, expect
+from operating import GATEWAYS, Client, expect
 from test_builds import build  # noqa: F401
 from test_compilers import prefix  # noqa: F401
 
@@ -40,20 +42,30 @@ def restore(cluster, name, port, folder):
 
 
 def test_a_restored_program_keeps_the_port_that_was_served(scope, cluster, greeter, tmp_path):
-    first, second = cluster.workload_ports[:2]
+    first, second, third = cluster.workload_ports[:3]
     expect(cluster, 0, "create", "app", "--memory=64MiB", "--port", first, "--", greeter, 80, first)
     assert Client(scope, first).hear() == str(first)
     restore(cluster, "copy", second, tmp_path)
+    assert Client(scope, second).hear() == str(first)
+    with socket.create_server((GATEWAYS[1], third)):  # bug 10314
+        assert "keeps its ports" in expect(cluster, 1, "set", "copy", "--port", f"{third}:80")
     assert Client(scope, second).hear() == str(first)
     for ports in [80, first], [80, first, second]:
         expect(cluster, 0, "upgrade", "copy", "--restart", "--force", "--", greeter, *ports)
         assert Client(scope, second).hear() == str(ports[-1])
 
 
-def test_a_port_that_was_never_served_is_not_kept(scope, cluster, greeter, tmp_path):
+def test_a_restore_keeps_an_inner_port_that_was_named(scope, cluster, greeter, tmp_path):
+    """Bug 10315."""
     first, second = cluster.workload_ports[:2]
     expect(cluster, 0, "create", "app", "--memory=64MiB", "--port", f"{first}:80", "--", greeter, 80, first)
-    assert Client(scope, first).hear() == "80"
+    restore(cluster, "copy", second, tmp_path)
+    assert Client(scope, second).hear() == "80"
+
+
+def test_a_port_that_was_never_served_is_not_kept(scope, cluster, greeter, tmp_path):
+    first, second = cluster.workload_ports[:2]
+    expect(cluster, 0, "create", "app", "--memory=64MiB", "--port", first, "--", greeter, 80, first)
     restore(cluster, "copy", second, tmp_path)
     with pytest.raises(ConnectionResetError):
         Client(scope, second).hear()

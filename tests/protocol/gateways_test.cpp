@@ -49,6 +49,8 @@ class GatewayPair : public testing::Test, IdleEnvironment {
   static Record record() {
     Record record{.term = 1};
     record.spec.streams = StreamKind::kPaced;
+    record.spec.port = 8000;
+    record.spec.port_map = {{8000, 80}, {9000, 90}};
     return record;
   }
   void release(const std::vector<StreamUpdate>& updates) {
@@ -59,6 +61,7 @@ class GatewayPair : public testing::Test, IdleEnvironment {
   }
   bool push_event(const Event& event) override {
     if (event.kind == EventKind::kRoute) route = event.connection >> kSlotShift;
+    last_fed = {event.kind, event.kind == EventKind::kOpen ? Arrival::read(event.data).mapping.inner : 0};
     ++fed;
     return true;
   }
@@ -78,8 +81,29 @@ class GatewayPair : public testing::Test, IdleEnvironment {
   std::map<GatewayId, uint64_t> confirmed;
   std::set<GatewayId> refused;
   uint64_t fed = 0;
+  std::pair<EventKind, int> last_fed;  // and the inner port of an arrival
   GatewayId route = 0;
 };
+
+TEST_F(GatewayPair, OnlyThePrimarysRecordSaysWhereAPortLeadsAndWhetherItIsOpen) {
+  ConnectionId connection = 0;
+  const auto arrive = [&](PortMapping mapping) {
+    Bytes data;
+    Arrival{"192.0.2.1:5555", mapping}.write(data);
+    receive(kFirst, {EventKind::kOpen, ++connection, data});
+    return last_fed;
+  };
+  EXPECT_EQ(arrive({9000, 0}), std::pair(EventKind::kOpen, 90));
+  EXPECT_EQ(arrive({9000, 80}), std::pair(EventKind::kOpen, 90));
+  EXPECT_EQ(arrive({}).first, EventKind::kAbort);
+  EXPECT_EQ(arrive({9666, 80}).first, EventKind::kAbort);
+
+  Bytes close;
+  append_event(close, {EventKind::kClose, kFirst << kSlotShift | connection, {}});
+  const Blob output = gateways.take_updates(close, fed).at(0).output;
+  ByteView events = output.view();
+  EXPECT_EQ(take_event(events).value_or(Event()).kind, EventKind::kBroken);
+}
 
 class SlowGateway : public GatewayPair {
  protected:

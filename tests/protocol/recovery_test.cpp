@@ -297,6 +297,32 @@ TEST_F(NotarisedRecovery, ForceNeedsACopyInSyncToStopOrToBeGone) {
   EXPECT_THAT(must(raise(must(recovery::Fence::plan(evidence)))), ElementsAre());
 }
 
+TEST_F(NotarisedRecovery, ForceTakesOnlyTheImageOfAnOldCopy) {
+  record.spec = {
+      .heap_bytes = 2, .port = 9005, .conversion = 7, .address = "10.0.0.1/24", .survives_rack = true};
+  add({9, Role::kWitness, "x", "x"}).spec = {
+      .heap_bytes = 1, .port = 9000, .publications = {"10.0.0.2:4000"}};
+  hear("pswxy", record);
+  protocol::Spec expected = record.spec;
+  expected.heap_bytes = 1;
+  expected.conversion = 0;
+  EXPECT_EQ(plan(true).record.spec, expected);
+}
+
+TEST_F(NotarisedRecovery, TakesNothingFromARecordThatLacksAProofAndThatNoHostHolds) {
+  add(far);
+  hear("pswxy", record);
+  evidence.lacks_proof = true;
+  Record& forged = evidence.stored.emplace(descended_from(record, record));
+  forged.spec.port = 9666;
+  forged.version += 5;
+  for (const protocol::GenerationId generation : {0, 1}) {
+    forged.generation_id = generation;
+    EXPECT_EQ(plan(true).parent, record);
+    EXPECT_EQ(plan(true).record.spec, record.spec);
+  }
+}
+
 TEST_F(NotarisedRecovery, ForceAlsoFencesALaterRecordThatOnlyEtcdHasAndKeepsWhatThatSays) {
   add(far);
   hear("pswxy", record, true, 2);

@@ -6,7 +6,7 @@ from harness.processes import program, run
 from harness.scope import wait_for
 from test_etcd import failing
 from test_keeping import Counter
-from test_restored_etcd import restart_all
+from test_restored_etcd import lose_etcd, restart_all
 
 
 def test_create_waits_for_every_host_that_is_remembered(start_cluster):
@@ -31,3 +31,15 @@ def test_create_waits_for_every_host_that_is_remembered(start_cluster):
     restart_all(cluster, late=late)
     create = "create", "next", "--memory=64MiB", "--port=9001"
     assert f"absent: {', '.join(sorted(late))}." in failing(cluster, *create, *guest)
+
+
+def test_apply_takes_no_emptied_cluster_for_a_new_one(start_cluster, tmp_path):
+    """Bug 10308. No host that is present remembers anything, and so they might be another set."""
+    cluster = start_cluster()
+    lose_etcd(cluster)
+    fleet = tmp_path / "fleet.toml"
+    fleet.write_text('[workloads.kv]\nprogram = "ccr-kv"\nmemory = "64MiB"\nport = 9000\n')
+    assert "add --new-cluster" in failing(cluster, "apply", fleet)
+    for flags in ["--new-cluster"], []:
+        run(cluster.control.command("apply", fleet, *flags))
+        run(cluster.control.command("delete", "kv", "--yes"))

@@ -24,6 +24,7 @@ std::vector<PortMapping> Spec::mappings() const {
 }
 
 PortMapping Spec::mapping_of(uint16_t own_port) const {
+  if (port_map.empty() && own_port == port) return {port, 0};
   const auto found = std::ranges::find(port_map, own_port, &PortMapping::port);
   return found != port_map.end() ? *found : PortMapping();
 }

@@ -90,7 +90,7 @@ struct Spec {
 
   std::vector<uint16_t> ports() const;
   std::vector<PortMapping> mappings() const;        // a lone `--port P` as P:P
-  PortMapping mapping_of(uint16_t own_port) const;  // zeros for a lone `--port P`
+  PortMapping mapping_of(uint16_t own_port) const;  // P:0 for a lone `--port P`; zeros if it lacks that
   bool has_address() const { return !address.empty(); }
   std::string ip() const { return address.substr(0, address.find('/')); }
   // What only one workload can have: its address, or else each port at the gateways. As people read it.
@@ -251,6 +251,8 @@ struct Lookup {
   Mark noted;  // if it makes the caller the primary: the highest note of the quorum that signed it (W5)
   bool is_latest = false;            // a quorum has just said that it holds nothing later (N6)
   std::vector<std::string> awaited;  // the notaries' hosts that a round lacked
+  bool lacks_proof =
+      false;  // that whoever wrote it to etcd had the secret, so nobody may begin to sign it (N8)
 
   // It came out of a backup and has no notaries, so only all its members can tell that it is the last (R11).
   bool predates_restore() const { return revision < 0 && !record.has_notaries(); }

@@ -46,7 +46,11 @@ Result<Lookup> rehearse_sealing(std::vector<NotaryAnswer> answers, const Record&
 LastRecord ask_notaries(const Evidence& evidence, const Record& highest) {
   const Record* sealed = evidence.newest_sealed();
   const Record& held = sealed != nullptr ? *sealed : highest;
-  const Record& stored = evidence.stored && evidence.stored->has_notaries() ? *evidence.stored : held;
+  const bool is_credible = evidence.credible_records().size() == evidence.all_records().size();
+  if (!is_credible && generation_of(*evidence.stored) > generation_of(held))
+    return {held, "etcd has a forced record of which no host that answers knows"};
+  const Record& stored =
+      is_credible && evidence.stored && evidence.stored->has_notaries() ? *evidence.stored : held;
   const Result<Lookup> lookup =
       rehearse_sealing(evidence.notaries, sealed != nullptr ? *sealed : Record{.version = 0}, stored);
   if (!lookup) return {held, lookup.error().message};
@@ -183,6 +187,15 @@ std::vector<const Record*> Evidence::all_records() const {
   return records;
 }
 
+std::vector<const Record*> Evidence::credible_records() const {
+  std::vector<const Record*> records = all_records();
+  if (!lacks_proof || !stored || !stored->has_notaries()) return records;
+  std::vector<const Record*> held = records;
+  std::erase(held, &*stored);
+  const bool is_held = std::ranges::any_of(held, [&](const Record* one) { return *one == *stored; });
+  return is_held || highest_with_notaries(held) == nullptr ? records : held;
+}
+
 bool Evidence::knows_deletion() const {
   return std::ranges::any_of(notaries, [](const NotaryAnswer& answer) { return answer.entry.is_deleted; });
 }
@@ -215,7 +228,7 @@ bool Evidence::is_running(const Record& record, Service at_least) const {
 }
 
 LastRecord find_last_record(const Evidence& evidence) {
-  const Record* highest = highest_with_notaries(evidence.all_records());
+  const Record* highest = highest_with_notaries(evidence.credible_records());
   LastRecord last = highest != nullptr ? ask_notaries(evidence, *highest) : ask_members(evidence);
   if (last.record.has_notaries() && evidence.stored && are_forks(*evidence.stored, last.record)) {
     last.is_proven = false;

@@ -29,11 +29,14 @@ struct Evidence {
   std::multimap<std::string, OldNote> old_notes{};  // by host
   uint64_t floor = 0;                               // etcd's, in the generation of `stored`
   std::set<std::string> roll{};                     // all hosts of the cluster, by the operator's word
+  bool lacks_proof = false;                         // `stored` does, as in a Lookup
 
   void on_extended(const Member& witness, const Mark& last);
 
   std::vector<const Record*> hosts_records() const;  // none that may be unsealed
   std::vector<const Record*> all_records() const;
+  // Without `stored`, if nothing shows that its author had the secret and hosts hold others (N8).
+  std::vector<const Record*> credible_records() const;
   bool is_empty() const { return all_records().empty(); }
   bool knows_deletion() const;          // by a notary's word
   const Record* newest_sealed() const;  // of those with notaries, or null

@@ -9,15 +9,15 @@ namespace {
 // was sealed. Only those that may be unsealed keep their sealers, who could still seal a rival.
 std::vector<Record> records_in_force(const Evidence& evidence) {
   const Record* sealed = evidence.newest_sealed();
-  const std::vector<const Record*> all = evidence.all_records();
+  const std::vector<const Record*> credible = evidence.credible_records();
   std::vector<Record> records;
-  for (const Record* record : all) {
+  for (const Record* record : evidence.all_records()) {
     const auto outdates = [&](const Record* other) {
       return other->has_notaries() && generation_of(*other) == generation_of(*record) &&
              other->version > record->version + 1;
     };
     const bool is_open = record == sealed || sealed == nullptr || rank_of(*record) > rank_of(*sealed);
-    if (!is_open || !record->has_notaries() || std::ranges::any_of(all, outdates)) continue;
+    if (!is_open || !record->has_notaries() || std::ranges::any_of(credible, outdates)) continue;
     if (std::ranges::count(records, *record) == 0) records.push_back(*record);
     if (record == sealed) records.back().sealers.clear();
   }

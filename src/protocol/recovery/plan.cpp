@@ -231,7 +231,7 @@ std::vector<Notary> present_notaries(const Evidence& evidence, const Record& rec
 Record forced_record(const Evidence& evidence, const Record& last, const Source& source) {
   const Member member = as_replica(source.copy->member);
   const Record* newest = &last;
-  for (const Record* known : evidence.all_records()) {
+  for (const Record* known : evidence.credible_records()) {
     if (last.has_notaries() && known->has_notaries() && rank_of(*known) > rank_of(*newest)) newest = known;
   }
   Record record = without_primary(evidence, *newest, {member});
@@ -248,7 +248,7 @@ Record forced_record(const Evidence& evidence, const Record& last, const Source&
     if (answer.entry.fence) record.generation_id = std::max(record.generation_id, answer.entry.fence->first);
   }
   ++record.generation;
-  record.spec = current_spec(source.copy->spec.value_or(record.spec), record);
+  record.spec = with_image_of(source.copy->spec.value_or(record.spec), record.spec);
   record.bridge.reset();
   if (source.bridge != nullptr) {
     record.replicas.clear();

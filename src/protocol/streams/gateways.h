@@ -156,6 +156,7 @@ class Gateways {
   };
 
   bool feed(GatewayId id, Gateway& gateway, Event event, uint64_t input_size);
+  bool feed_arrival(GatewayId id, Gateway& gateway, const Event& open);
   void add_address(Time now);
   void take_address_input(Time now);
   void add_orphan(uint64_t slot, Time now);
@@ -197,6 +198,7 @@ class Gateways {
   std::vector<Poison> unsent_aborts_;
   size_t aborts_in_flight_ = 0;
   std::set<std::pair<GatewayId, ConnectionId>> aborted_;
+  std::set<std::pair<GatewayId, ConnectionId>> turned_away_;  // until the guest's close has been taken
   Outage outage_ = Outage::kOver;
   bool wants_outage_mark_ = false;
   uint64_t closes_until_ = 0;  // of the last outage, as a count of all events fed

@@ -36,6 +36,24 @@ bool Gateways::feed(GatewayId id, Gateway& gateway, Event event, uint64_t input_
   return true;
 }
 
+// A gateway's record may be out of date or forged, so the primary's says where a port leads, and whether it
+// is this workload's at all. The guest ignores the rest of a connection that it has not seen open.
+bool Gateways::feed_arrival(GatewayId id, Gateway& gateway, const Event& open) {
+  const Spec& spec = context_.record().spec;
+  Arrival arrival = Arrival::read(open.data);
+  const bool is_lone = arrival.mapping.port == 0 && spec.port_map.empty();
+  if (is_lone) return feed(id, gateway, open, open.encoded_size());
+  arrival.mapping = spec.mapping_of(arrival.mapping.port);
+  if (arrival.mapping.port == 0) {
+    if (!feed(id, gateway, {EventKind::kAbort, open.connection, {}}, open.encoded_size())) return false;
+    turned_away_.emplace(id, open.connection & kLocalConnectionMask);
+    return true;
+  }
+  Bytes data;
+  arrival.write(data);
+  return feed(id, gateway, {EventKind::kOpen, open.connection, data}, open.encoded_size());
+}
+
 // A gateway is retired in one step, and an orphan takes over its slot until all its connections are closed.
 // So no later primary serves a gateway whose closes have begun.
 void Gateways::feed_retirement(GatewayId id, Gateway& gateway, Time now) {
@@ -199,7 +217,9 @@ bool Gateways::feed_input(GatewayId id, Gateway& gateway, size_t pieces_to_leave
       const uint64_t size = event->encoded_size();
       if (const Poison* poison = find_poison(id, event->connection))
         event = Event{abort_kind(*poison), poison->connection, {}};
-      if (!feed(id, gateway, *event, size)) return false;
+      const bool is_arrival =
+          event->kind == EventKind::kOpen && !is_outbound(event->connection) && id != address_id_;
+      if (!(is_arrival ? feed_arrival(id, gateway, *event) : feed(id, gateway, *event, size))) return false;
       if (--most_events == 0) return true;
     }
   }

@@ -24,7 +24,7 @@ void Gateways::on_consumed(const Fed& fed) {
   if (fed.kind == EventKind::kRoute) return;
   if (is_abort(fed.kind)) {
     --aborts_in_flight_;
-    aborted_.insert({fed.gateway, fed.connection});
+    if (!turned_away_.contains({fed.gateway, fed.connection})) aborted_.insert({fed.gateway, fed.connection});
   } else if (gateway.closing) {
     gateway.closing->on_consumed();
     if (fed.kind == EventKind::kCloseSlot) gateway.retirement = Gateway::Retirement::kConsumed;
@@ -50,8 +50,9 @@ std::vector<StreamUpdate> Gateways::take_updates(ByteView output, uint64_t event
           dials_.on_output(*event, output_end(*id) + stream.size(), gateway.released.output))
         gateway.last_failed_dial = ++failed_dials_;
       // An end of file would tell that client that the guest had finished with its input.
+      const ConnectionId local = event->connection & kLocalConnectionMask;
       if (event->kind == EventKind::kClose &&
-          find_poison(*id, event->connection & kLocalConnectionMask) != nullptr)
+          (turned_away_.erase({*id, local}) > 0 || find_poison(*id, local) != nullptr))
         append_event(stream, {EventKind::kBroken, event->connection, {}});
       append_event(stream, *event);
     } else if (event->connection == kNoConnection) {
