@@ -118,6 +118,7 @@ A handler of HUP or USR1 may exit too. If the program has written no file, that 
 ### When a program has started
 
 A new program has started once the thread that listened has waited. A server may never wait, so it also counts after 1 s if other threads wait for clients, and after 3 s if it polls for them, as Redis does while it loads.
+That was too early for a restart: see [when-a-start-ends.md](when-a-start-ends.md).
 
 ## The bounds of 0.6.0
 

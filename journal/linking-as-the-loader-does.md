@@ -82,6 +82,6 @@ All 118 of the test machine's libraries that have an archive still give a guest.
 
 - A library in `/usr/lib` is linked whole only if it has constructors and that works. Debian's archives often need libraries that their users do not name.
 - Exported inline functions of one name count as the same, as C++ demands. If they differ, the guest may take another than the loader would.
-- An archive knows nothing of its `.so`'s other flags, such as `--defsym`.
+- An archive knows nothing of its `.so`'s other flags. `--defsym` and `--icf` leave traces, and are refused (bug 10804).
 
 `tests/ops/test_libraries.py` has the cases.

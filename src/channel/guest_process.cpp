@@ -359,6 +359,8 @@ std::vector<Refusal> GuestProcess::take_refusals() {
   const RefusalRing& ring = state_->shared.undo.refusals;
   const uint64_t count = ring.count.load();
   std::vector<Refusal> refusals;
+  if (count - state_->refusals_taken > RefusalRing::kSize)  // any of the overwritten may have been a setback
+    refusals.push_back({Refusal::Reason::kSetback, 0, static_cast<uint32_t>(UnfinishedStart::kUnheard)});
   for (auto age = std::min(count - std::exchange(state_->refusals_taken, count), RefusalRing::kSize); age > 0;
        --age)
     refusals.push_back(ring.slots[(count - age) % RefusalRing::kSize].load());

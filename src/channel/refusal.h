@@ -20,6 +20,9 @@ constexpr bool asks_to_end(uint32_t signal) {
 // What a program that has ended knows against its files. One that an earlier ccr linked leaves this at 0.
 enum class SaveRecord : uint16_t { kUnknown, kClean, kSetback, kNoFile };
 
+// Why a restart's new program may load later than ccr can wait for.
+enum class UnfinishedStart : uint32_t { kHasReadNothing = 1, kComputes, kHasNotListened, kUnheard };
+
 struct alignas(8) Refusal {
   // A guest carries these numbers, so new ones go last.
   enum class Reason : uint16_t {
@@ -45,8 +48,8 @@ struct alignas(8) Refusal {
     kOrphan,
     kSharedLibrary,  // has no call either; 1 if it was for iconv_open, and 2 for dlsym
     kNoDescriptor,
-    kAskedAgain,  // the rest have no call
-    kSetback = 24,
+    kAskedAgain,    // the rest have no call
+    kSetback = 24,  // 0 as it ends, for any in its life. As it starts, an UnfinishedStart
     kLastChildFailed,
     kAwaitsPeer,
     kFileReplaced,  // by --file; its number in the bundle
@@ -66,7 +69,8 @@ struct alignas(8) Refusal {
     using enum Reason;
     return reason == kMemory || reason == kFilesFull || reason == kNoRoomForChild ||
            reason == kNoDescriptor || reason == kNewProcess || reason == kSecondChild ||
-           reason == kSharedWithChild || reason == kTrimmed || (reason == kSharedLibrary && detail != 2) ||
+           reason == kSharedWithChild || reason == kTrimmed || (reason == kSetback && detail != 0) ||
+           (reason == kSharedLibrary && detail != 2) ||
            ((reason == kMissingCall || reason == kMissingVariant || reason == kNotInChild) &&
             is_for_a_file());
   }

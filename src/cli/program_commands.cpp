@@ -101,6 +101,8 @@ class CopyCommand : public ClusterCommand {
   Result<> check_usage(const Common& /*common*/) const override {
     if (!names_guest_file(source_) && !names_guest_file(target_))
       return fail("neither '{}' nor '{}' is NAME:FILE", source_, target_);
+    if (names_guest_file(source_) && names_guest_file(target_))
+      return fail("both are NAME:FILE: copy by way of a local file, or write ./{} for one", target_);
     if (source_.empty() || target_.empty()) return fail("the path is empty");
     if (follows_ && !names_guest_file(source_)) return fail("--follow is for a file of the workload's");
     if (is_forced_ && names_guest_file(source_)) return fail("--force is for a copy into the workload");

@@ -1,6 +1,5 @@
 #include "cli/start_bundle.h"
 
-#include <regex>
 #include <set>
 
 #include "base/hash.h"
@@ -61,10 +60,16 @@ class FileBundler {
       for (const Path& entry : CCR_TRY(list_in_order(path))) CCR_TRY(add(entry, name / entry.filename()));
     } else {
       channel::add_to_bundle(bundle_, name, CCR_TRY(read_file(path, control::kMaxProgramSize)));
+      std::error_code error;
+      Bytes mode;
+      Writer(mode).fixed(static_cast<uint16_t>(status(path, error).permissions()));
+      if (!error) channel::add_to_bundle(modes_, name, mode);
     }
     if (bundle_.size() <= control::kMaxProgramSize) return {};
     return fail("the files of --file are larger than {} together", format_size(control::kMaxProgramSize));
   }
+
+  ByteView modes() const { return modes_; }  // a bundle, of the files so far
 
  private:
   Result<> claim(const std::string& name, bool has_entries) {
@@ -79,6 +84,7 @@ class FileBundler {
   }
 
   Bytes& bundle_;
+  Bytes modes_;
   std::set<std::string> names_, files_, folders_on_the_way_;
 };
 
@@ -117,11 +123,10 @@ Result<Bytes> bundle_zones() {
 
 // libc takes a zone that it cannot find for UTC, and says nothing.
 Result<> check_zone(std::string zone, ByteView zones, ByteView files) {
-  static const std::regex kRule("([A-Za-z]{3,}|<[^>]+>)[-+]?[0-9].*");
   if (zone.starts_with(':')) zone.erase(0, 1);
   if (const std::string folder = std::string(kZoneFolder) + '/'; zone.starts_with(folder))
     zone.erase(0, folder.size());
-  if (zone.empty() || channel::find_in_bundle(zones, zone) || std::regex_match(zone, kRule)) return {};
+  if (zone.empty() || channel::find_in_bundle(zones, zone) || channel::is_zone_rule(zone)) return {};
   if (channel::find_in_bundle(files, (kZoneFolder / Path(zone)).relative_path().string())) return {};
   if (zone.starts_with('/')) return fail("TZ names the file {0}, so give it too, by --file FROM:{0}", zone);
   return fail("TZ is '{}', which is no time zone in {}{}", zone, kZoneFolder,
@@ -187,6 +192,8 @@ Result<Bytes> make_start_bundle(const StartInputs& inputs, const protocol::Spec&
       return fail("{} was linked with ccr 0.5, and can have files only in /: link it again", name);
     CCR_TRY(bundler.add(from, to));
   }
+  if (program.layer_version >= 2 && !bundler.modes().empty())
+    channel::add_to_bundle(bundle, channel::kModesEntry, bundler.modes());
   if (program.layer_version != 0) CCR_TRY(add_environment(bundle, inputs));
   return bundle;
 }
@@ -207,8 +214,8 @@ std::string hash_users_inputs(ByteView bundle) {
 }
 
 InputsReach reach_of_inputs(ByteView bundle) {
+  if (channel::replaces_all_inputs(bundle)) return InputsReach::kAll;
   const ByteView variables = channel::find_in_bundle(bundle, channel::kEnvironmentEntry).value_or(ByteView());
-  if (channel::find_in_bundle(variables, "")) return InputsReach::kAll;
   return variables.empty() && hash_users_inputs(bundle).empty() ? InputsReach::kNothing : InputsReach::kSome;
 }
 

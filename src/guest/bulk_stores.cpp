@@ -25,7 +25,9 @@ bool may_be_state(const void* to) { return reinterpret_cast<uintptr_t>(to) < lin
   const auto target = reinterpret_cast<uintptr_t>(to);
   auto source = reinterpret_cast<uintptr_t>(from);
   if (size - 1 >= kSmall) {
-    if (!runtime().tracker().covers(target, size)) return __ccr_plain_memmove(to, from, size);
+    if (!runtime().tracker().covers(target, size))
+      return __ccr_plain_memmove(size == 0 ? to : reinterpret_cast<void*>(past_line_table(target, size)),
+                                 from, size);
     runtime().tracker().store(to, from, size);
     if (has_layer()) layer::offer_to_yield();
     return to;

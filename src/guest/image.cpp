@@ -187,6 +187,10 @@ PageNumber Image::skip_holes(PageNumber first) const {
 // Linux drops a page's protection if another process maps it meanwhile, as a dying child of fork may.
 void Image::clear(PageRun run) const {
   require(system_call(SYS_madvise, alias(run.first), run.count * kPageSize, MADV_REMOVE), "give memory back");
+  protect_again(run);
+}
+
+void Image::protect_again(PageRun run) const {
   for (PageNumber first = run.first, end = 0; first < run.first + run.count; first = end) {
     const PageRun zone = pages_of(first / zone_pages_);
     end = std::min(run.first + run.count, zone.first + zone.count);

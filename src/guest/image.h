@@ -52,7 +52,8 @@ class Image {
   void watch();  // before the sandbox closes
   void protect_all() const;
   void unprotect(channel::PageRun run) const;
-  void protect(channel::PageRun run) const;  // its first and last pages were unprotected
+  void protect(channel::PageRun run) const;        // its first and last pages were unprotected
+  void protect_again(channel::PageRun run) const;  // any
 
   const Zones& split_zones() const { return *split_zones_; }
   size_t split_count() const { return split_count_; }

@@ -13,8 +13,15 @@ namespace layer {
 
 // Takes over the call of Runtime::start, and returns inside ccr_on_start, to run the constructors and `main`.
 [[gnu::weak]] void become_first_thread();
-// Such a page is never opened, so a stack that grows into it crashes. Called in the fault handler.
-[[gnu::weak]] bool is_guard(const void* page);
+// A bit for each of the image's first pages, set for a guard and for what is unmapped. The tracker lets no
+// store of the program's reach such a page. It reads this in the fault handler too.
+struct ForbiddenPages {
+  uint64_t* words;
+  size_t page_count;
+};
+[[gnu::weak]] extern ForbiddenPages forbidden_pages;
+// The heap is about to give these out.
+[[gnu::weak]] void allow_pages(uintptr_t first, size_t size);
 // For a crash report. If those registers are the layer's, in a trap, puts the program's in their place.
 [[gnu::weak]] void find_trap(uint64_t& instruction, uint64_t& stack_pointer, uint64_t& frame_pointer);
 // After long work in which the calling thread could not be interrupted.

@@ -99,7 +99,10 @@ constexpr auto copy_line = [](uint8_t* to, const uint8_t* from) {
 }
 
 [[gnu::always_inline]] inline uintptr_t Tracker::prepare_lines(uintptr_t to, size_t size) {
-  if (!covers(to, size)) return to;
+  if (to - base_ >= unguarded_size_ || size > unguarded_size_ - (to - base_)) [[unlikely]] {
+    if (!covers(to, size)) return past_line_table(to, size);
+    if (is_forbidden(to, size)) return to;
+  }
   __builtin_prefetch(reinterpret_cast<void*>(to + alias_offset_));  // overlaps with the search for its page
   if (const size_t room = kPageSize - to % kPageSize; size > room) [[unlikely]] {
     // Now, since a spill between the two pages would forget the first.

@@ -12,6 +12,12 @@ static_assert(LineTable::kLineSize == kLineSize);
 
 inline LineTable& line_table() { return *reinterpret_cast<LineTable*>(compiler::kLineTableAddress); }
 
+// The table lies where a null pointer with an index may lead. A store there gets that null pointer instead.
+inline uintptr_t past_line_table(uintptr_t to, size_t size) {
+  constexpr uintptr_t kEnd = compiler::kLineTableAddress + (sizeof(LineTable) / kPageSize + 1) * kPageSize;
+  return to < kEnd && to + size > compiler::kLineTableAddress ? 0 : to;
+}
+
 // Addresses are in the guest's own view.
 inline uintptr_t& tag_of(uintptr_t address) {
   return line_table().tags[address / kLineSize % LineTable::kTagCount];

@@ -256,6 +256,7 @@ void PageHeap::take_pages(SpanId free, PageRun run, bool zeroed) {
   const uint32_t end = run.first + run.count;
   add_free({whole.first, run.first - whole.first});
   add_free({end, whole.first + whole.count - end});
+  if (has_layer()) layer::allow_pages(base_ + run.first * kPageSize, run.count * kPageSize);
   clear_stale(run, zeroed);
   tracker_.edit(state_.used_pages) += run.count;
   if (end > state_.high_water) tracker_.edit(state_.high_water) = end;

@@ -26,13 +26,18 @@ constexpr PageNumber kProtectGap = 16;
 // Each kept page adds a comparison to every pause. With their pre-images, this many fill a core's cache.
 constexpr uint8_t kLeaseEpochs = 8;
 constexpr size_t kMaxKeptPages = 128;
+constexpr int kNoLine = 0x80;  // in each byte of a tag: no address is within a line of minus that
 
 // Not __builtin_prefetch: GCC takes a function that does nothing else for pure, and drops calls to it.
 void prefetch_line(const uint8_t* line) { asm volatile("prefetcht0 %0" : : "m"(*line)); }
 
 constexpr auto copy_line = [](uint8_t* to, const uint8_t* from) { std::memcpy(to, from, kLineSize); };
 
-bool is_guard(const uint8_t* page) { return has_layer() && layer::is_guard(page); }
+// Writes to each page without changing it, and so never gets past a forbidden one.
+void fault_at_forbidden_page(uintptr_t to, size_t size) {
+  for (uintptr_t byte = to; byte < to + size; byte = (byte & -kPageSize) + kPageSize)
+    asm volatile("orb $0, (%0)" : : "r"(byte) : "memory");
+}
 
 void count_fault(greg_t instruction) {
   std::atomic<uint64_t>& faults = shared().status.faults;
@@ -45,18 +50,37 @@ void count_fault(greg_t instruction) {
 
 void Tracker::start() {
   tracked_size_ = image_.layout().size;
+  unguarded_size_ = has_layer() ? 0 : tracked_size_;
   line_table().alias_offset = alias_offset_;
   if (kInstrumentedMark != nullptr) line_table().limit = base_ + tracked_size_;
 }
 
-// No address is within a line of minus this.
-void Tracker::forget_lines() { std::memset(line_table().tags, 0x80, sizeof line_table().tags); }
+void Tracker::forget_lines() { std::memset(line_table().tags, kNoLine, sizeof line_table().tags); }
+
+// An open page has its whole pre-image, so it can go on as one that declared stores have written.
+void Tracker::shut(PageRun run) {
+  if (tracked_size_ == 0) return;
+  off_state([run, this] {
+    bool is_any_open = is_releasing_;
+    for (PageNumber page = run.first; page < run.first + run.count; ++page) {
+      if (streak_of(page) == 0) continue;
+      DirtyPage& dirty = log().dirty[touch(page)];
+      dirty.streak = dirty.lease = 0;
+      is_any_open = true;
+    }
+    if (is_any_open) image_.protect_again(run);
+    for (uintptr_t& tag : line_table().tags) {
+      if (-tag - base_ - run.first * kPageSize < run.count * kPageSize)
+        std::memset(&tag, kNoLine, sizeof tag);
+    }
+  });
+}
 
 bool Tracker::handle_fault(uintptr_t address, mcontext_t& context) {
   const uintptr_t offset = address - base_;
   if (offset >= tracked_size_) return false;
   const auto page = static_cast<PageNumber>(offset / kPageSize);
-  if (streak_of(page) != 0 || is_guard(image_.page(page))) return false;
+  if (streak_of(page) != 0 || is_forbidden(address, 1)) return false;
   count_fault(context.gregs[REG_RIP]);
   if (log().dirty_count + kMaxStreak > kPoolPages) spill_keeping_lines();
 
@@ -116,7 +140,7 @@ void Tracker::open(PageNumber first) {
       streak < kSequentialStreak ? 1 : std::min<uint32_t>(streak, image_.page_count() - first);
   PageRun run{first, 1};
   while (run.count < limit && !begins_free_run_(first + run.count) &&
-         !is_guard(image_.page(first + run.count)))
+         !is_forbidden(base_ + (first + run.count) * kPageSize, 1))
     ++run.count;
   // First, so that reading a page that is not mapped yet maps it writable, and the store faults no more.
   image_.unprotect(run);
@@ -133,6 +157,9 @@ void Tracker::open(PageNumber first) {
 }
 
 void Tracker::store(void* to, const void* from, size_t size) {
+  const auto target = reinterpret_cast<uintptr_t>(to);
+  if (has_layer() && size != 0 && covers(target, size) && is_forbidden(target, size)) [[unlikely]]
+    fault_at_forbidden_page(target, size);
   off_state([=, this] { store_by_pages(to, from, size); });
 }
 
@@ -171,7 +198,9 @@ void Tracker::store_by_pages(void* to, const void* from, size_t size) {
 
 void Tracker::store_zeros(void* to, size_t size) {
   for (size_t done = 0; done < size; done += kPageSize) {
-    store(static_cast<uint8_t*>(to) + done, kZeroPage, std::min(size - done, kPageSize));
+    off_state([=, this] {
+      store_by_pages(static_cast<uint8_t*>(to) + done, kZeroPage, std::min(size - done, kPageSize));
+    });
   }
 }
 

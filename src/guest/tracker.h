@@ -16,6 +16,7 @@
 
 #include "guest/fault_history.h"
 #include "guest/image.h"
+#include "guest/layer.h"
 #include "guest/line_table.h"
 #include "guest/page_set.h"
 
@@ -53,12 +54,25 @@ class Tracker {
     return address - base_ < tracked_size_ && size <= tracked_size_ - (address - base_);
   }
 
+  // Of bytes that it covers. Such a store must be made through the guest's own view, where it faults for
+  // good.
+  bool is_forbidden(uintptr_t address, size_t size) const {
+    if (!has_layer()) return false;
+    const auto [words, page_count] = layer::forbidden_pages;
+    const size_t end = std::min((address + size - 1 - base_) / kPageSize + 1, page_count);
+    for (size_t page = (address - base_) / kPageSize; page < end; ++page) {
+      if ((words[page / 64] >> page % 64 & 1) != 0) return true;
+    }
+    return false;
+  }
+  void shut(channel::PageRun run);  // pages that have just been forbidden, though they may be open
+
   // False if it was no store to a protected page. May move `context` on to the next instruction.
   bool handle_fault(uintptr_t address, mcontext_t& context);
 
   // memmove. `to` need not be state.
   void store(void* to, const void* from, size_t size);
-  void store_zeros(void* to, size_t size);
+  void store_zeros(void* to, size_t size);  // even to forbidden pages
   // Puts these back in the line table, for a store that was checked before the last reset.
   void declare_lines(std::span<const uintptr_t> lines);
 
@@ -234,6 +248,8 @@ class Tracker {
   const uintptr_t base_;
   const uintptr_t alias_offset_;
   uintptr_t tracked_size_ = 0;
+  uintptr_t unguarded_size_ =
+      0;  // the same, or 0 if pages may be forbidden. So other guests pay nothing for that
   void (*const spill_)();
   bool (*const begins_free_run_)(PageNumber);
   uint32_t log_limit_ = 0;

@@ -32,7 +32,7 @@ class CommandLine : public ::testing::Test {
  protected:
   CommandLine() {
     commands.push_back(std::make_unique<Probe>());
-    for (const auto make : {cli::status_command, cli::create_command, cli::recover_command})
+    for (const auto make : {cli::status_command, cli::create_command, cli::recover_command, cli::cp_command})
       commands.push_back(make());
     for (const char* name : {"CCR_ETCD", "CCR_SECRET_FILE", "CCR_CONFIG"}) ::unsetenv(name);
   }
@@ -51,6 +51,7 @@ class CommandLine : public ::testing::Test {
 TEST_F(CommandLine, AMissingNameOrProgramIsAWrongCall) {
   EXPECT_THAT(parse({"recover"}), HasSubstr("name one workload"));
   EXPECT_THAT(parse({"create", "book", "--memory", "1G", "--port", "9000"}), HasSubstr("no program"));
+  EXPECT_THAT(parse({"cp", "old:journal", "new:journal"}), HasSubstr("both are NAME:FILE"));
 }
 
 TEST_F(CommandLine, AFlagBeatsTheEnvironmentWhichBeatsTheFile) {

@@ -206,6 +206,14 @@ REFUSED = {
         'program "int rate; void begin() { rate = 1; } int answer() { return rate; }" -Wl,-init,begin',
         "it was linked with -init",
     ),
+    **{
+        f"defsym-{name}": (
+            f"""library fees "int fee() {{ return 1; }} int rate() {{ return 2; }}" {flags}
+            program "$USER" -lfees""",
+            "./libfees.so was linked with --defsym",
+        )
+        for name, flags in [("alias", "-Wl,--defsym=fee=rate"), ("over-libc", "-Wl,--defsym=rand=rate")]
+    },
     "wrapped-in-the-library": (
         """library fees "int rate(); int fee() { return rate(); } | int rate() { return 1; } |
             int __wrap_rate() { return 2; }" -Wl,--wrap=rate

@@ -7,7 +7,7 @@ from contextlib import suppress
 import pytest
 from harness.processes import run
 from harness.scope import Failure
-from operating import Client, create_server, signal_host
+from operating import Client, create_server, expect, signal_host
 from test_unchanged_server import await_down, create_lone_server, notes
 
 SAVED_FILES = ["'7' 2 'end' 4294967299 256"]
@@ -111,6 +111,21 @@ def test_a_restart_fails_unless_the_old_program_saves_and_the_new_one_loads(scop
     assert client.ask("put") == "41"
     restart("--memory", "256MiB")
     assert [client.hear(), client.hear(), Client(scope, port).ask("count")] == ["bye", "", "41"]
+
+
+def test_a_restart_awaits_a_load_that_comes_late(scope, cluster, binaries):
+    program = binaries / "ccr-posix-server"
+    client = Client(scope, create_server(cluster, "app", program, connect="127.0.0.1:9"))
+    notes(client, "write_file\njournal")
+    for case, words in [
+        ("load_in_another_thread", "exit(3)"),
+        ("load_after_a_sleep", "exit(3)"),
+        ("load_after_a_long_sleep", "read none of the old program's files"),
+        ("load_after_many_refusals", "cannot start a program"),
+        ("load_after_a_dial", "read none of the old program's files"),
+    ]:
+        assert words in expect(cluster, 1, "upgrade", "app", "--restart", "--", program, case)
+    assert notes(client, "replay") == ["'its own'"]
 
 
 @pytest.mark.parametrize("dots", [0, 6 << 20])

@@ -55,6 +55,41 @@ def test_its_environment_and_files_outlast_everything(scope, cluster, binaries, 
         assert "hunter2" not in json.dumps(json.loads(run(control.command(*words))))
 
 
+def test_apply_knows_what_a_server_has_and_withdraws_the_rest(scope, cluster, binaries, tmp_path):
+    port, program, fleet = cluster.workload_ports[0], binaries / "ccr-posix-server", tmp_path / "fleet.toml"
+    for name in "key", "seed":
+        (tmp_path / name).write_text(name)
+    (tmp_path / "key").chmod(0o600)
+
+    def apply(code, files, *flags):
+        keys = f'program = "{program}"\nmemory = "64MiB"\nport = "{port}:7000"\nfile = {json.dumps(files)}'
+        fleet.write_text(f"[workloads.app]\n{keys}\n")
+        return expect(cluster, code, "apply", fleet, *flags)
+
+    apply(0, ["key", "seed"])
+    client = Client(scope, port)
+    assert notes(client, "show_mode\nkey") == [str(0o600)]
+    expect(cluster, 0, "cp", tmp_path / "seed", "app:copied")
+    assert "not known what it was given" in apply(1, ["key", "seed"])
+    notes(client, "rewrite_keeping_times\nseed")
+    assert "has made or changed" in apply(1, ["key", "seed"], "--upgrade", "--restart")
+    apply(0, [], "--upgrade", "--restart")
+    client = Client(scope, port)
+    found = [notes(client, f"show_file\n{name}")[0] for name in ("key", "seed", "copied")]
+    assert found == ["missing", "its own", "seed"]
+    assert "1 unchanged" in apply(0, [])
+
+
+def test_a_restart_never_moves_its_local_time(scope, cluster, binaries):
+    port, program = cluster.workload_ports[0], binaries / "ccr-posix-server"
+    flags = ["--memory=64MiB", f"--port={port}:7000", "--env=TZ=America/New_York"]
+    expect(cluster, 0, "create", "app", *flags, "--", program)
+    notes(client := Client(scope, port), "write_file\njournal")
+    said = expect(cluster, 1, "upgrade", "app", "--restart", "--env=TZDIR=/nowhere", "--", program)
+    assert "lacks the time zone America/New_York" in said
+    assert notes(client, "summer_noon") == ["08:00 EDT"]
+
+
 def test_a_bad_flag_changes_nothing(cluster, binaries, tmp_path):
     (file := tmp_path / "limits").write_text("7")
     create = ["create", "app", "--memory=64MiB", f"--port={cluster.workload_ports[0]}"]

@@ -40,8 +40,33 @@ INSTANTIATE_TEST_SUITE_P(
                       "forked_memory", "forked_then_freed", "forked_in_mid_epoch", "forked_files",
                       "forked_pipe", "forked_endings", "odd_files", "odd_sockets", "odd_process",
                       "odd_names_and_times", "random_calls", "random_views", "forked_appends", "forked_waits",
-                      "forked_beside_idle_threads"),
+                      "forked_beside_idle_threads", "former_guards", "names_of_other_threads",
+                      "timers_that_are_due", "ports_of_udp_sockets", "names_of_services"),
     [](const auto& one) { return std::string(one.param); });
+
+class ForbiddenStore : public ::testing::TestWithParam<const char*> {};
+
+TEST_P(ForbiddenStore, CrashesAsOnLinuxAndIsUndone) {
+  const int status = std::system(
+      fmt::format("ulimit -c 0; exec '{}' {}", program_path(kServer).string(), GetParam()).c_str());
+  EXPECT_TRUE(WIFSIGNALED(status) && WTERMSIG(status) == SIGSEGV);
+  ServerHost host;
+  host.tell(fmt::format("{}\nabort\n", GetParam()));
+  EXPECT_THAT(host.run_until_crash().reason, ::testing::ContainsRegex("SIGSEGV|SIGBUS"));
+  while (!host.guest().stopped()) ::sched_yield();
+  host.drain();
+  EXPECT_TRUE(host.guest().roll_back());
+  EXPECT_THAT(host.differences(), ::testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Stores, ForbiddenStore,
+                         ::testing::Values("store_to_a_guard", "store_to_a_wide_guard",
+                                           "short_copy_into_a_guard", "long_copy_into_a_guard",
+                                           "fill_through_a_guard", "store_to_a_guard_that_was_just_written",
+                                           "plain_store_to_a_guard_that_was_just_open", "store_after_munmap",
+                                           "plain_store_after_munmap", "store_through_null_with_an_index",
+                                           "copy_through_null_with_an_index"),
+                         [](const auto& one) { return std::string(one.param); });
 
 TEST(OwnMalloc, ItsMemoryIsStateFromLibcsFirstCallOn) {
   constexpr char kProgram[] = "ccr-posix-server-with-malloc";

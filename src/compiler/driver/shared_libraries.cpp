@@ -65,10 +65,36 @@ Library read_library(const std::vector<Path>& trace) {
   return library;
 }
 
+// A name to which --defsym, a script or the folding of equal code has given another meaning in the .so file.
+// Linkers leave different traces: the address of another name, no size, a mere number, or no export.
+std::optional<std::string> find_redefined(const Library& library) {
+  const Symbols &shared = library.module.dynamic, &archive = library.of_archive;
+  std::map<std::string, const Definition*> by_address;
+  for (const auto& [name, own] : archive.defined) {
+    if (own.is_inline) continue;
+    if (shared.local.contains(name)) return name;
+    const auto linked = shared.defined.find(name);
+    if (linked == shared.defined.end() || !own.has_size || linked->second.places.size() != 1) continue;
+    if (!linked->second.has_size) return name;
+    const Definition& first = *by_address.emplace(*linked->second.places.begin(), &own).first->second;
+    if (std::ranges::find_first_of(own.places, first.places) == own.places.end()) return name;
+  }
+  // The static link would fail for a name that only the .so file has, unless libc has it too.
+  for (const auto& [name, linked] : shared.defined) {
+    if (by_address.contains(*linked.places.begin()) && !archive.defined.contains(name) &&
+        !name.starts_with('_'))
+      return name;
+  }
+  return std::nullopt;
+}
+
 // An archive knows nothing of the flags with which the .so file was linked.
 std::optional<std::string> why_linked_otherwise(const Library& library) {
   const std::string linked = library.shared.string() + " was linked with ";
   if (library.module.has_own_start) return linked + kOwnStart;
+  if (const auto name = library.is_own ? find_redefined(library) : std::nullopt)
+    return linked + "--defsym, --icf or a script that changes " + *name +
+           ", which its .a file lacks. Make the alias in its source";
   const Names& used = library.of_archive.used;
   const auto wrapped = std::ranges::find_if(used, [&](const std::string& name) {
     const std::string wrapper = "__wrap_" + name;

@@ -36,8 +36,10 @@ Groups read_groups(const Path& file) {
 // Only that format of nm's has both the binding and the type.
 Symbols list_symbols(const Words& file, const Names& grouped_sections = {}) {
   Symbols symbols;
-  std::istringstream lines(run_quietly(Words{"nm", "--format=sysv"} + file).output);
+  std::istringstream lines(run_quietly(Words{"env", "LC_ALL=C", "nm", "--format=sysv"} + file).output);
+  size_t member = 0;
   for (std::string line; std::getline(lines, line);) {
+    member += line.starts_with("Name ") ? 1 : 0;  // each has a table of its own
     std::istringstream row(line);
     Words fields;
     for (std::string field; std::getline(row, field, '|');)
@@ -56,6 +58,8 @@ Symbols list_symbols(const Words& file, const Names& grouped_sections = {}) {
       definition.versions.insert(version);
       symbols.are_of_lto |= fields[3].empty();  // a compiler's plugin gives no type
       definition.address = fields[1];
+      definition.places.insert(std::to_string(member) + ' ' + fields.back() + ' ' + fields[1]);
+      definition.has_size |= fields.size() > 4 && !fields[4].empty();
     } else {
       symbols.local.insert(name);
     }

@@ -16,6 +16,8 @@ struct Definition {
   bool is_thread_local = false;
   Names versions;  // "" stands for none
   std::string address;
+  Names places;  // each an archive's member, a section and an address
+  bool has_size = false;
 };
 
 struct Symbols {

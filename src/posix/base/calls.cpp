@@ -9,7 +9,8 @@ namespace ccr::posix {
 namespace {
 
 void tell(channel::Refusal refusal) {
-  if (refusal.is_setback()) note_setback();
+  if (refusal.is_setback() && refusal.reason != Reason::kSetback)
+    note_setback();  // that spoils no later save
   Scratch& own = scratch();
   Scratch::Told* const end = own.told + std::min(own.told_count, std::size(own.told));
   Scratch::Told* told = std::ranges::find(own.told, end, refusal, &Scratch::Told::refusal);
@@ -21,6 +22,9 @@ void tell(channel::Refusal refusal) {
   }
   *told = {refusal, now};
   channel::RefusalRing& ring = guest::shared().undo.refusals;
+  // The host reads those of a start only afterwards, and must find the ones that put it in doubt.
+  const bool is_doubt = refusal.is_setback() || refusal.reason == Reason::kFileReplaced;
+  if (runtime::is_starting() && !is_doubt && ring.count.load() >= channel::RefusalRing::kSize * 3 / 4) return;
   ring.slots[ring.count.load() % channel::RefusalRing::kSize].store(refusal);
   ring.count.fetch_add(1);
 }

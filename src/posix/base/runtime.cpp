@@ -62,6 +62,7 @@ void show_refusal(size_t size) { guest::show_refusal(size / kPageSize, heap().pa
 
 PageNumber page_count() { return image().page_count(); }
 PageNumber page_of(const void* address) { return page_of(reinterpret_cast<uintptr_t>(address)); }
+void shut_pages(channel::PageRun run) { guest::runtime().tracker().shut(run); }
 void for_each_free_run(void (*visit)(channel::PageRun)) { heap().pages().for_each_free_run(visit); }
 
 std::span<const uintptr_t> checked_lines() {

@@ -24,6 +24,7 @@ size_t free_bytes();
 void show_refusal(size_t size);  // of memory for which the heap was not even asked
 PageNumber page_count();         // of the image
 PageNumber page_of(const void* address);
+void shut_pages(channel::PageRun run);  // that are newly forbidden
 void for_each_free_run(void (*visit)(channel::PageRun));
 
 // The lines that instrumented code may write without another check. The view is of the scratch.

@@ -2,6 +2,7 @@
 #include <sys/epoll.h>
 
 #include "posix/base/calls.h"
+#include "posix/descriptors/events.h"
 #include "posix/descriptors/table.h"
 #include "posix/threads/requests.h"
 #include "posix/threads/scheduler.h"
@@ -129,6 +130,7 @@ long wait_for(int fd, epoll_event* events, int most, Duration limit, const Signa
   if (most <= 0) return -EINVAL;
   const std::span<epoll_event> room(events, most);
   note_look(Look::kPoll);
+  update_timer_files();
   if (const int count = epoll->collect(room)) return count;
   if (limit == 0ns) return note_empty_poll(), 0;
 

@@ -1,4 +1,5 @@
-// The files by which an event loop hears of other things: eventfd, timerfd and signalfd.
+#include "posix/descriptors/events.h"
+
 #include <sys/eventfd.h>
 #include <sys/signalfd.h>
 #include <sys/timerfd.h>
@@ -55,10 +56,19 @@ class TimerFile final : public File, public IntervalTimer {
  public:
   static constexpr Kind kKind = Kind::kTimer;
 
-  explicit TimerFile(clockid_t clock) : File(kKind), IntervalTimer(clock) {}
+  explicit TimerFile(clockid_t clock) : File(kKind), IntervalTimer(clock) { all_.push_back(*this); }
+  ~TimerFile() override { all_.erase(*this); }
+
+  static void update_all() {
+    if (all_.empty()) return;
+    const Moment time = now();
+    if (next_alarm() > time) return;
+    for (TimerFile& file : all_) file.catch_up(time);
+  }
 
   long read(Buffer to, Peek /*peek*/) override {
     if (to.size() < sizeof expired) return -EINVAL;
+    catch_up(now());
     return expired == 0 ? -EAGAIN : deliver(std::exchange(expired, 0), to);
   }
   uint32_t events() const override { return expired != 0 ? kReadable : 0; }
@@ -70,6 +80,9 @@ class TimerFile final : public File, public IntervalTimer {
     expired += times;
     changed(kReadable);
   }
+
+  Link<TimerFile> link_;
+  static inline constinit List<TimerFile, &TimerFile::link_> all_;
 };
 
 class SignalFile final : public File {
@@ -129,8 +142,9 @@ long set_timer_file(int fd, int flags, const itimerspec* wish, itimerspec* forme
 }
 
 long get_timer_file(int fd, itimerspec* setting) {
-  const TimerFile* const timer = as<TimerFile>(file_of(fd));
+  TimerFile* const timer = as<TimerFile>(file_of(fd));
   if (timer == nullptr) return wrong_kind(fd, EINVAL);
+  timer->catch_up(now());
   *setting = timer->setting();
   return 0;
 }
@@ -146,6 +160,8 @@ long set_signal_file(int fd, const SignalSet* set, size_t /*size*/, int flags) {
 }
 
 }  // namespace
+
+void update_timer_files() { TimerFile::update_all(); }
 
 void define_event_calls() {
   define(SYS_eventfd2, create_event_file);

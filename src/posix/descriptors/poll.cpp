@@ -2,6 +2,7 @@
 #include <sys/select.h>
 
 #include "posix/base/calls.h"
+#include "posix/descriptors/events.h"
 #include "posix/descriptors/table.h"
 #include "posix/threads/requests.h"
 #include "posix/threads/scheduler.h"
@@ -25,6 +26,7 @@ long count_ready(std::span<pollfd> entries, uint32_t unasked) {
 
 long await_any(std::span<pollfd> entries, uint32_t unasked, Moment deadline) {
   note_look(Look::kPoll);
+  update_timer_files();
   for (;;) {
     if (const long count = count_ready(entries, unasked)) return count;
     if (deadline == kAtOnce && !current_thread().interrupted) return note_empty_poll(), 0;

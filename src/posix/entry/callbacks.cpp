@@ -1,14 +1,13 @@
 // To the runtime, a program with a `main` is a guest with these callbacks. Each makes some threads ready, and
 // runs them.
 #include "posix/base/calls.h"
-#include "posix/entry/environment.h"
 #include "posix/entry/file_requests.h"
 #include "posix/entry/queries.h"
+#include "posix/entry/start.h"
 #include "posix/files/carried_files.h"
 #include "posix/files/first_files.h"
 #include "posix/fork/child.h"
 #include "posix/fork/snapshot.h"
-#include "posix/memory/mappings.h"
 #include "posix/sockets/client_stream.h"
 #include "posix/sockets/destinations.h"
 #include "posix/sockets/ports.h"
@@ -20,9 +19,6 @@
 
 namespace ccr::posix {
 namespace {
-
-// For how long a program that listens may go on loading, before it counts as started all the same.
-constexpr Duration kLoadingBesideOthers = 1s, kLoadingBetweenPolls = 3s;
 
 void finish_turn() {
   finish_requests();
@@ -59,40 +55,12 @@ void give_busy_thread_a_turn() {
   watch_for_neglect(ClientStream::is_any_unread() || is_any_unaccepted());
 }
 
-// To listen as it starts gives a thread a request. One that never waits must at least look for clients.
-bool is_still_loading(Duration listened) {
-  if (!has_open_requests() || (listened > kLoadingBesideOthers && can_others_serve())) return false;
-  for (const Thread& thread : all_threads()) {
-    if (thread.looks != 0 && listened > kLoadingBetweenPolls) return false;
-  }
-  return true;
-}
-
-// It has started once it waits for something.
-void start_program() {
-  import_lent_files();
-  import_environment();
-  Moment listens_since = kNever;
-  do {
-    ring_due_alarms();
-    run_ready_threads();
-    run_busy_thread();
-    scratch().has_listened = has_listener();
-    listens_since = has_listener() ? std::min(listens_since, now()) : kNever;
-  } while (!is_idle() && (!has_listener() || is_still_loading(now() - listens_since)));
-  end_all_requests();
-  drop_ready_mappings();
-  note_started();
-  Contents::show_room();
-  schedule_next_turn();
-}
-
 }  // namespace
 }  // namespace ccr::posix
 
 using namespace ccr::posix;
 
-void ccr_on_start(int /*argc*/, char** /*argv*/) { start_program(); }
+void ccr_on_start(int /*argc*/, char** /*argv*/) { start_program(Start::kFirst); }
 
 // These two are `ccr upgrade --restart`. No thread runs in the first.
 void ccr_on_save() { save_files(); }
@@ -100,7 +68,7 @@ void ccr_on_save() { save_files(); }
 void ccr_on_load(int /*argc*/, char** /*argv*/) {
   load_files();
   report_replaced_file();
-  start_program();
+  start_program(Start::kRestart);
 }
 
 void ccr_on_open(ccr_conn connection) {

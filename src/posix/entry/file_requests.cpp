@@ -122,7 +122,9 @@ void put_in_place(const Place& place, const std::shared_ptr<Node>& file) {
     place.folder->remove(place.name);
   }
   place.folder->add(place.name, file);
-  lent_paths()[lent_path_of(place)] = file->modified = now();
+  file->modified = now();
+  file->is_given = true;
+  lent_paths()[lent_path_of(place)] = {file->modified};
 }
 
 Objection put(const FileRequest& request, const String& path, ByteView piece) {

@@ -21,7 +21,7 @@ asm(R"(
   .long 10, 4, 1
   .asciz "ccr-layer"
   .p2align 2
-  .long 1
+  .long 2
   .popsection
 )");
 
@@ -85,7 +85,7 @@ uintptr_t first_stack_top() { return first_stack_bottom() + kStackSize - 16; }
 void layer::become_first_thread() {
   set_default_stack_size();
   const Uninterrupted meanwhile;
-  place_guard(first_stack_bottom() - kPageSize);
+  place_guard(first_stack_bottom() - kPageSize, kPageSize);
   scratch().scheduler_stack = switch_to(make_context(kMainStackTop, start_runtime));
 }
 

@@ -40,10 +40,11 @@ void require_room(bool has_it) {
   if (!has_it) guest::die({"has no room for its files, which may take half of --memory"});
 }
 
-// The new program has devices and a /proc/self/maps of its own, and binds its sockets again.
+// The new program has devices and a /proc/self/maps of its own, and binds its sockets again. It gets the
+// time zones that were used, in case it is given none.
 void save_folder(const Node& folder, const Node* maps) {
   for (const auto& [name, node] : folder.entries) {
-    if (S_ISCHR(node->mode) || S_ISSOCK(node->mode) || node.get() == maps || node->is_zone) continue;
+    if (S_ISCHR(node->mode) || S_ISSOCK(node->mode) || node.get() == maps || !node->packed.empty()) continue;
     put_text(name);
     for (const uint64_t number : {node->mapped_size / kPageSize << 32 | node->mode, node->number})
       put_number(number);
@@ -69,6 +70,32 @@ void list_histories(const Node& folder, Map<uint64_t, const Node*>& found) {
     if (node->contents.trimmed() != 0 || node->contents.history().is_rewritten)
       found[node->number] = node.get();
     list_histories(*node, found);
+  }
+}
+
+void save_zone_numbers(const Node& folder) {
+  for (const auto& [name, node] : folder.entries) {
+    if (node->is_zone && node->packed.empty()) put_number(node->number);
+    save_zone_numbers(*node);
+  }
+}
+
+// A time that no file has stands for one that the program has changed, even if it has set the time back.
+void save_loans() {
+  for (const auto& [path, loan] : lent_paths()) {
+    const Place place = find_name(AT_FDCWD, path.c_str());
+    put_text(path);
+    put_number(place.error == 0 && place.node->is_given ? loan.modified.count() : UINT64_MAX);
+  }
+  put_text("");
+}
+
+void load_loans() {
+  for (String path = take_text(); !path.empty(); path = take_text()) {
+    const Moment modified(take_number());
+    lent_paths()[path] = {modified};
+    const Place place = find_name(AT_FDCWD, path.c_str());
+    if (place.error == 0 && place.node->modified == modified) place.node->is_given = true;
   }
 }
 
@@ -114,6 +141,11 @@ class Loader {
     }
   }
 
+  void mark_zone(uint64_t old_number) {
+    if (const auto found = by_old_number_.find(old_number); found != by_old_number_.end())
+      found->second->is_zone = true;
+  }
+
  private:
   // One with several names comes once for each.
   void load_file(Node& file) {
@@ -142,14 +174,17 @@ void save_files() {
   save_folder(root(), find_name(AT_FDCWD, "/proc/self/maps").node.get());
   put_number(next_id());
   put_number(served_port());
-  for (const auto& [path, modified] : lent_paths()) {
-    put_text(path);
-    put_number(modified.count());
-  }
-  put_text("");
+  save_loans();
   put_number(histories.size());
   for (const auto& [number, file] : histories) save_history(*file);
   for (const auto& [name, variable] : given_variables()) put_text(variable);
+  put_text("");
+  put_number(has_had_listener() ? 1 : 0);
+  save_zone_numbers(root());
+  put_number(0);
+  for (const auto& [path, loan] : lent_paths()) {
+    if (loan.is_from_start) put_text(path);
+  }
   put_text("");
 }
 
@@ -163,13 +198,18 @@ void load_files() {
   change_process_id(static_cast<int>(id));
   if (!has_more) return;
   served_port() = take_number();
-  for (String path = take_text(); !path.empty(); path = take_text())
-    lent_paths()[path] = Moment(take_number());
+  load_progress().must_listen = served_port() != 0;
+  load_loans();
   uint64_t histories = 0;
   if (ccr_load(&histories, sizeof histories) == 0) return;  // likewise
   loader.load_histories(histories);
   for (String variable = take_text(); !variable.empty(); variable = take_text())
     given_variables()[variable.substr(0, variable.find('='))] = variable;
+  uint64_t had_listener = 0;
+  if (ccr_load(&had_listener, sizeof had_listener) == 0) return;  // nor does one of 0.6.0 give these
+  load_progress().must_listen = had_listener != 0;
+  for (uint64_t zone = take_number(); zone != 0; zone = take_number()) loader.mark_zone(zone);
+  for (String path = take_text(); !path.empty(); path = take_text()) lent_paths()[path].is_from_start = true;
 }
 
 }  // namespace ccr::posix

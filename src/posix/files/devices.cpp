@@ -2,7 +2,10 @@
 
 #include <unistd.h>
 
+#include <charconv>
+
 #include "posix/files/open_file.h"
+#include "posix/threads/thread.h"
 
 namespace ccr::posix {
 namespace {
@@ -25,6 +28,27 @@ struct Random final : Null {
   using Null::Null;
   long read_at(long& /*offset*/, Buffer to) const override {
     return guest::system_call(SYS_getrandom, to.data(), to.size());
+  }
+};
+
+// Its node's number is the thread's id.
+struct ThreadsName final : OpenFile {
+  using OpenFile::OpenFile;
+  long read_at(long& offset, Buffer to) const override {
+    const Thread* const thread = find_thread(static_cast<int>(node->number));
+    if (thread == nullptr) return -ESRCH;
+    const String line = String(thread->name) + '\n';
+    const auto count = static_cast<long>(
+        line.copy(reinterpret_cast<char*>(to.data()), to.size(), std::min<size_t>(offset, line.size())));
+    offset += count;
+    return count;
+  }
+  long write_at(long& /*offset*/, ByteView bytes) const override {
+    Thread* const thread = find_thread(static_cast<int>(node->number));
+    if (thread == nullptr) return -ESRCH;
+    std::ranges::fill(thread->name, 0);
+    as_text(bytes).copy(thread->name, sizeof thread->name - 1);
+    return std::ssize(bytes);
   }
 };
 
@@ -51,5 +75,19 @@ std::shared_ptr<File> open_zeros(const std::shared_ptr<Node>& node) { return mak
 std::shared_ptr<File> open_random(const std::shared_ptr<Node>& node) { return make<Random>(node); }
 std::shared_ptr<File> open_log(const std::shared_ptr<Node>& /*node*/) { return make<Log>(); }
 std::shared_ptr<File> open_silence(const std::shared_ptr<Node>& /*node*/) { return make<Silence>(); }
+
+std::shared_ptr<Node> find_threads_name(std::string_view path) {
+  constexpr std::string_view kThreads = "/proc/self/task/";
+  if (!path.starts_with(kThreads)) return nullptr;
+  int id = 0;
+  const char* const rest = std::from_chars(path.begin() + kThreads.size(), path.end(), id).ptr;
+  if (std::string_view(rest, path.end()) != "/comm" || id == 0 || find_thread(id) == nullptr) return nullptr;
+  auto node = make<Node>(S_IFCHR | S_IRUSR | S_IWUSR);
+  node->number = id;
+  node->open_device = [](const std::shared_ptr<Node>& own) -> std::shared_ptr<File> {
+    return make<ThreadsName>(own);
+  };
+  return node;
+}
 
 }  // namespace ccr::posix

@@ -23,9 +23,17 @@ constexpr std::pair<std::string_view, std::string_view> kSystemFiles[] = {
     {"etc/passwd", "root:x:0:0::/:\nguest:x:1000:1000::/:\nnobody:x:65534:65534::/:\n"},
     {"etc/group", "root:x:0:\nguest:x:1000:\nnogroup:x:65534:\n"},
     {"etc/protocols", "ip 0 IP\ntcp 6 TCP\nudp 17 UDP\nipv6 41 IPv6\n"},
+    {"etc/services",
+     "echo 7/tcp\necho 7/udp\ndiscard 9/tcp\ndiscard 9/udp\ndaytime 13/tcp\nftp-data 20/tcp\nftp 21/tcp\n"
+     "ssh 22/tcp\ntelnet 23/tcp\nsmtp 25/tcp mail\ndomain 53/tcp\ndomain 53/udp\nhttp 80/tcp www\n"
+     "pop3 110/tcp pop-3\nnntp 119/tcp\nntp 123/udp\nimap2 143/tcp imap\nsnmp 161/tcp\nsnmp 161/udp\n"
+     "snmp-trap 162/udp snmptrap\nldap 389/tcp\nhttps 443/tcp\nhttps 443/udp\nsubmissions 465/tcp smtps\n"
+     "syslog 514/udp\nsubmission 587/tcp\nldaps 636/tcp\nimaps 993/tcp\npop3s 995/tcp\nsocks 1080/tcp\n"
+     "mysql 3306/tcp\nxmpp-client 5222/tcp\npostgresql 5432/tcp postgres\namqps 5671/tcp\namqp 5672/tcp\n"
+     "redis 6379/tcp\nircd 6667/tcp\nhttp-alt 8080/tcp webcache\n"},
     {"etc/nsswitch.conf", "passwd: files\ngroup: files\nhosts: files\nservices: files\nprotocols: files\n"}};
 
-constinit Lazy<Map<String, Moment>> lent;
+constinit Lazy<Map<String, Loan>> lent;
 
 // With any folders on the way to it. A path that ends with a slash is a folder's.
 Node& provide(std::string_view path, mode_t mode = S_IFREG | DEFFILEMODE) {
@@ -58,7 +66,23 @@ void import_file(std::string_view path, ByteView bytes) {
     provide(path).mode = old.node->mode;
   }
   store(path, as_text(bytes));
-  (*lent)[String(path)] = provide(path).modified;
+  Node& node = provide(path);
+  node.is_given = true;
+  (*lent)[String(path)] = {node.modified, true};
+}
+
+// The program can always read what it is given.
+void import_mode(std::string_view path, ByteView bytes) {
+  Node& node = provide(path);
+  node.mode = (node.mode & S_IFMT) | (Reader(bytes).fixed<uint16_t>() & ACCESSPERMS) | S_IRUSR;
+}
+
+void await_load(const String& path, Node& node) {
+  for (const auto& [name, entry] : node.entries) await_load(path.empty() ? name : path + '/' + name, *entry);
+  if (!S_ISREG(node.mode) || node.contents.size() == 0 || node.is_zone || path.starts_with("proc/self/") ||
+      is_as_given(path, node))
+    return;
+  if (!std::exchange(node.awaits_load, true)) ++load_progress().files;
 }
 
 bool holds(const Contents& contents, ByteView bytes) {
@@ -84,6 +108,10 @@ bool would_replace_own_file(std::string_view name, ByteView bytes) {
   return !stays && !is_as_given(path, *old.node);
 }
 
+bool is_unchanged(const Node& file, const Loan& loan) {
+  return file.is_given && file.modified == loan.modified;
+}
+
 bool is_in_lent_folder(std::string_view path) {
   for (size_t slash = path.find('/'); slash != std::string_view::npos; slash = path.find('/', slash + 1)) {
     if (lent->contains(path.substr(0, slash + 1))) return true;
@@ -91,13 +119,17 @@ bool is_in_lent_folder(std::string_view path) {
   return false;
 }
 
-// From each folder that is given again. What the program has made or changed there is its own, and stays.
-void remove_withdrawn_files(const Map<String, Moment>& earlier) {
-  for (const auto& [path, modified] : std::views::reverse(earlier)) {
-    if (lent->contains(path) || !is_in_lent_folder(path)) continue;
+// From each folder that is given again, or from anywhere if this start names all that the program is to have.
+// What the program has made or changed there is its own, and stays.
+void remove_withdrawn_files(const Map<String, Loan>& earlier) {
+  const bool is_whole = channel::replaces_all_inputs(runtime::lent_files());
+  for (const auto& [path, loan] : std::views::reverse(earlier)) {
+    if (lent->contains(path) ||
+        !(is_in_lent_folder(path) || (is_whole && loan.is_from_start && !path.ends_with('/'))))
+      continue;
     const Place place = find_name(AT_FDCWD, path.c_str());
     if (place.error == 0 &&
-        (place.node->is_folder() ? place.node->entries.empty() : place.node->modified == modified))
+        (place.node->is_folder() ? place.node->entries.empty() : is_unchanged(*place.node, loan)))
       place.folder->remove(place.name);
   }
 }
@@ -126,7 +158,13 @@ void make_first_files(uintptr_t stack_bottom) {
                                    {"dev/stderr", open_log}}) {
     provide(path, S_IFCHR | DEFFILEMODE).open_device = open;
   }
-  for (const auto& [path, text] : kSystemFiles) store(path, text);
+  for (const auto& [path, text] : kSystemFiles) {
+    if (path == "etc/services") {
+      provide(path).packed = as_bytes(text);  // few programs read it, and until then it takes no room
+    } else {
+      store(path, text);
+    }
+  }
   // libc looks here for the first thread's stack, and to see whether a format is constant.
   const auto code = reinterpret_cast<uintptr_t>(__executable_start),
              data = reinterpret_cast<uintptr_t>(__data_start);
@@ -141,11 +179,11 @@ bool is_as_given(const String& path, const Node& node) {
       return is_as_given(path + '/' + entry.first, *entry.second);
     });
   const auto given = lent->find(path);
-  if (given != lent->end()) return given->second == node.modified;
+  if (given != lent->end()) return is_unchanged(node, given->second);
   return std::ranges::any_of(kSystemFiles, [&](const auto& file) { return file.first == path; });
 }
 
-Map<String, Moment>& lent_paths() { return *lent; }
+Map<String, Loan>& lent_paths() { return *lent; }
 
 void report_replaced_file() {
   uint32_t number = 0;
@@ -158,12 +196,15 @@ void report_replaced_file() {
 }
 
 void import_lent_files() {
-  Map<String, Moment> earlier = std::exchange(*lent, {});
+  Map<String, Loan> earlier = std::exchange(*lent, {});
   channel::visit_bundle(runtime::lent_files(), [](std::string_view path, ByteView bytes) {
     if (!channel::is_setting(path)) import_file(path, bytes);
   });
+  channel::visit_bundle(
+      channel::find_in_bundle(runtime::lent_files(), channel::kModesEntry).value_or(ByteView()), import_mode);
   remove_withdrawn_files(earlier);
   lent->merge(earlier);
+  await_load({}, root());
   import_zones();
   set_destinations(as_text(
       channel::find_in_bundle(runtime::lent_files(), channel::kDestinationsEntry).value_or(ByteView())));

@@ -6,6 +6,7 @@
 #include "posix/base/calls.h"
 #include "posix/base/setbacks.h"
 #include "posix/descriptors/table.h"
+#include "posix/files/devices.h"
 #include "posix/files/open_file.h"
 #include "posix/files/zones.h"
 
@@ -17,6 +18,7 @@ constexpr int kMostSymbolicLinks = 40;
 constinit Lasting<std::shared_ptr<Node>> lasting_top, lasting_working;
 constexpr auto &top = lasting_top.value, &working = lasting_working.value;
 ino_t last_number;
+constinit LoadProgress progress;
 mode_t mask = S_IWGRP | S_IWOTH;
 
 Place start_of(int at) {
@@ -28,6 +30,8 @@ Place start_of(int at) {
 // Takes what it has used off the front. By /proc/self/fd, programs give a name to a file of O_TMPFILE.
 Place start_of(int at, String& path) {
   if (path[0] != '/') return start_of(at);
+  if (std::shared_ptr<Node> name = find_threads_name(path))
+    return path.clear(), Place{.node = std::move(name)};
   if (!path.starts_with(kOwnDescriptors)) return {.node = root().shared_from_this()};
   int fd = -1;
   path.erase(0, std::from_chars(path.data() + kOwnDescriptors.size(), path.data() + path.size(), fd).ptr -
@@ -64,9 +68,16 @@ Node::Node(mode_t its_mode)
 // lock or a marker, unless it is the last save of a program that has nothing.
 void Node::touch() {
   modified = changed = now();
-  if (is_zone) is_zone = false;
+  if (is_zone || is_given) is_zone = is_given = false;
   if (!is_written && S_ISREG(mode) && !runtime::is_starting())
     is_written = contents.size() != 0 || is_asked_to_end();
+}
+
+void Node::note_read(bool reaches_end) {
+  if (!awaits_load || !runtime::is_starting()) return;
+  ++progress.reads;
+  awaits_load = !reaches_end;
+  progress.loaded += reaches_end ? 1 : 0;
 }
 
 bool Node::holds_a_written_file() const {
@@ -176,6 +187,8 @@ String path_of(std::shared_ptr<Node> folder) {
   }
   return path;
 }
+
+LoadProgress& load_progress() { return progress; }
 
 Node& root() {
   if (!top) {

@@ -15,6 +15,7 @@ struct Node : std::enable_shared_from_this<Node> {
   bool is_folder() const { return S_ISDIR(mode); }
   bool allows(mode_t owners_rights) const { return (mode & owners_rights) == owners_rights; }
   void touch();  // after each change of its contents
+  void note_read(bool reaches_end);
   void describe(struct stat& status) const;
 
   // Of a folder.
@@ -27,10 +28,12 @@ struct Node : std::enable_shared_from_this<Node> {
   nlink_t links = 0;
   Moment accessed, modified, changed;
   Contents contents;
-  ByteView packed;       // what a time zone's file is to hold, until a path first leads to it
-  bool is_zone = false;  // as ccr has put it there
-  String target;         // of a symbolic link
-  Entries entries;       // of a folder, like the next two
+  ByteView packed;           // what a file of ccr's is to hold, until a path first leads to it
+  bool is_zone = false;      // as ccr has put it there
+  bool is_given = false;     // by --file or `ccr cp`, and unchanged since, whatever its times say
+  bool awaits_load = false;  // an earlier program has left it, and this one has not read it to its end
+  String target;             // of a symbolic link
+  Entries entries;           // of a folder, like the next two
   Map<long, const Entries::value_type*> listing;  // by a position that outlasts the other entries
   std::weak_ptr<Node> parent;
   size_t mapped_size = 0;             // shared, from its start: now, or until the program was asked to end
@@ -69,6 +72,15 @@ long check_free(const Place& place, bool for_folder);  // that a name can be add
 long create_node(Place& place, mode_t mode);           // less the umask
 
 String path_of(std::shared_ptr<Node> folder);  // empty for the root; it must not have been removed
+
+// Of the files that the earlier program has left. entry/start.h goes by this.
+struct LoadProgress {
+  size_t files = 0;
+  size_t loaded = 0;
+  uint64_t reads = 0;
+  bool must_listen = false;  // since that one did
+};
+LoadProgress& load_progress();
 
 Node& root();
 std::shared_ptr<Node>& working_folder();

@@ -6,7 +6,8 @@
 
 namespace ccr::posix {
 
-void import_zones();           // a file that is there already stays
-long unpack_zone(Node& file);  // 0, or an error if the heap is full
+void import_zones();                                              // a file that is there already stays
+long unpack_zone(Node& file);                                     // 0, or an error if the heap is full
+bool knows_zone(std::string_view zone, std::string_view folder);  // the values of TZ and TZDIR
 
 }  // namespace ccr::posix

@@ -108,6 +108,7 @@ long unmap(uintptr_t address, size_t size) {
       mapping.file->contents.unmap(mapping.offset, mapping.size);
     } else {
       runtime::release(reinterpret_cast<void*>(first));
+      forbid_pages(first, mapping.size);
     }
   }
   return 0;
@@ -122,7 +123,7 @@ void share_with_file(const Mapping& mapping, uintptr_t address) {
 long add_mapping(Mapping mapping) {
   // A shared one needs a record for each page, and those must not find the heap full.
   const size_t need = mapping.size + (mapping.file ? mapping.size / 32 : 0);
-  const bool may_fit = has_room() && need <= runtime::free_bytes();
+  const bool may_fit = has_room() && prepare_to_forbid() && need <= runtime::free_bytes();
   const auto address = reinterpret_cast<long>(may_fit ? runtime::allocate_pages(mapping.size) : nullptr);
   if (address == 0) return may_fit ? refuse(ENOMEM, Reason::kMemory) : refuse_memory(mapping.size);
   if (mapping.file) share_with_file(mapping, address);
@@ -185,6 +186,7 @@ long map(uintptr_t address, size_t size, int protection, int flags, int fd, long
     wish.may_be_writable = !is_shared || file->may_write();
     if (!file->may_read() || (wish.is_writable && !wish.may_be_writable)) return -EACCES;
     if (const long error = check_untrimmed(*file->node, offset)) return error;
+    file->node->note_read(true);
     (is_shared ? wish.file : wish.source) = file->node;
     file->node->has_private_mappings |= !is_shared;
     if (file->node->has_private_mappings && would_go_stale(wish))
@@ -252,8 +254,8 @@ long protect(uintptr_t address, size_t size, int protection) {
   }
   const auto found = find_mapping(address + size - kPageSize);
   const bool is_mapped = found != mappings->end();
-  if (protection == PROT_NONE && (!is_mapped || found->second.is_anonymous) &&
-      place_guard(address + size - kPageSize))
+  if (protection == PROT_NONE && (!is_mapped || is_all(address, size, std::mem_fn(&Mapping::is_anonymous))) &&
+      place_guard(address, size))
     return 0;
   // libc asks that for a thread's stack only if the program does, and then the whole image may run.
   if (is_mapped && found->second.awaits_guard) protection &= ~PROT_EXEC;
@@ -268,7 +270,7 @@ long protect(uintptr_t address, size_t size, int protection) {
   });
   lift_guards(address, size);
   if (is_mapped && std::exchange(found->second.awaits_guard, false) && address > found->first)
-    place_guard(address - kPageSize);
+    place_guard(found->first, address - found->first);
   return 0;
 }
 
@@ -277,7 +279,7 @@ long discard(uintptr_t address, size_t size) {
   if (is_all(address, size, std::mem_fn(&Mapping::is_shared))) return 0;
   if (!is_all(address, size, std::mem_fn(&Mapping::is_anonymous)))
     return refuse_variant(EINVAL, MADV_DONTNEED);
-  zero_around_guards(address, size);
+  runtime::zero_pages(address, size);
   return 0;
 }
 

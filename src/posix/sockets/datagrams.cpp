@@ -7,6 +7,7 @@
 #include "base/datagram.h"
 #include "posix/base/runtime.h"
 #include "posix/descriptors/transfer.h"
+#include "posix/sockets/ports.h"
 #include "posix/threads/scheduler.h"
 
 namespace ccr::posix {
@@ -36,13 +37,15 @@ std::string_view write_destination(const Address& address, std::span<char> room)
 
 long connect_datagrams(Socket& socket, const Address& peer) {
   socket.peer = peer;
-  socket.local.host = peer.dialled();
+  if (socket.local.is_any()) socket.local.host = peer.dialled();
+  give_port(socket);
   return 0;
 }
 
 long send_datagram(Socket& socket, Parts parts, const Address& to) {
   if (to.port == 0) return &to == &socket.peer ? -EDESTADDRREQ : -EINVAL;
   if (size_of(parts) > Datagram::kMaxPayload) return -EMSGSIZE;
+  give_port(socket);
   const int hops = to.is_ipv4() ? socket.option(IPPROTO_IP, IP_MULTICAST_TTL)
                                 : socket.option(IPPROTO_IPV6, IPV6_MULTICAST_HOPS);
   uint8_t* const buffer = scratch().datagram;

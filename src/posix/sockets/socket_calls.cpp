@@ -40,11 +40,15 @@ long create_pair(int family, int type, int protocol, int* fds) {
 }
 
 long bind_to(Socket& socket, const sockaddr* wish, socklen_t size) {
+  if (socket.is_unix() && size == sizeof(sa_family_t))
+    return refuse_variant(EINVAL, AF_UNIX);  // with no name
   Address address{socket.local.family};
   const long result = address.read(wish, size);
   if (result != 0 || !socket.is_udp) return result != 0 ? result : bind_socket(socket, address);
+  if (socket.local.port != 0) return -EINVAL;
   if (address.port != 0) report(Reason::kIncomingDatagram);
   socket.local = address;
+  give_port(socket);
   return 0;
 }
 
@@ -81,6 +85,7 @@ long accept_plainly(Socket& listener, sockaddr* peer, socklen_t* size) {
 
 long shut_down(Socket& socket, int how) {
   if (how != SHUT_RD && how != SHUT_WR && how != SHUT_RDWR) return -EINVAL;
+  if (socket.is_udp && socket.peer.port != 0) return refuse_variant(ENOTCONN, how);
   if (!socket.stream && !socket.listens) return -ENOTCONN;
   if (how != SHUT_WR) socket.stream ? socket.stream->shut_input() : stop_listening(socket);
   if (how != SHUT_RD && socket.stream) socket.stream->shut_output();

@@ -122,6 +122,13 @@ long IntervalTimer::change(const itimerspec& wish, bool is_absolute, itimerspec*
   return 0;
 }
 
+void IntervalTimer::catch_up(Moment time) {
+  const Moment was_due = due();
+  if (was_due > time) return;
+  set(kNever);
+  ring(was_due);
+}
+
 void IntervalTimer::ring(Moment due) {
   const int64_t times = interval_ == 0ns ? 1 : (now() - due) / interval_ + 1;
   if (interval_ != 0ns) set(due + times * interval_);

@@ -23,6 +23,7 @@ class IntervalTimer : Alarm {
 
   itimerspec setting() const;
   long change(const itimerspec& wish, bool is_absolute, itimerspec* former);
+  void catch_up(Moment time);  // rings at once if it is due, and not only between turns
 
  protected:
   ~IntervalTimer() = default;

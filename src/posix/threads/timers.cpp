@@ -68,6 +68,7 @@ long set_alarm_timer(int which, const itimerval* wish, itimerval* former) {
 
 long get_alarm_timer(int which, itimerval* setting) {
   if (which != ITIMER_REAL) return refuse_variant(EINVAL, which);
+  alarm_timer().catch_up(now());
   *setting = in_microseconds(alarm_timer().setting());
   return 0;
 }
@@ -109,7 +110,10 @@ void define_timer_calls() {
                       [=](SignalTimer& timer) { return timer.change(*wish, flags & TIMER_ABSTIME, former); });
   });
   define(SYS_timer_gettime, [](int id, itimerspec* setting) {
-    return with_timer(id, [=](SignalTimer& timer) { return *setting = timer.setting(), 0; });
+    return with_timer(id, [=](SignalTimer& timer) {
+      timer.catch_up(now());
+      return *setting = timer.setting(), 0;
+    });
   });
   define(SYS_timer_getoverrun,
          [](int id) { return with_timer(id, [](SignalTimer& timer) { return timer.overruns(); }); });

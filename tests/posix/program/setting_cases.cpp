@@ -1,6 +1,7 @@
 // What a program is given from outside, and what is taken from it.
 #include <sys/mman.h>
 #include <sys/sendfile.h>
+#include <sys/stat.h>
 
 #include <ctime>
 #include <fstream>
@@ -28,6 +29,21 @@ CASE(summer_noon) {
 CASE(show_file) {
   std::ifstream file(hear());
   note(file ? (std::ostringstream() << file.rdbuf()).str() : "missing");
+}
+
+CASE(show_mode) {
+  struct stat status{};
+  stat(hear().c_str(), &status);
+  note(std::to_string(status.st_mode & ACCESSPERMS));
+}
+
+CASE(rewrite_keeping_times) {
+  const std::string path = hear();
+  struct stat status{};
+  stat(path.c_str(), &status);
+  std::ofstream(path) << "its own";
+  const timespec times[] = {status.st_atim, status.st_mtim};
+  utimensat(AT_FDCWD, path.c_str(), times, 0);
 }
 
 CASE(replay) { note(take(open("journal", O_RDONLY))); }

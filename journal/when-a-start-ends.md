@@ -1,0 +1,36 @@
+# When a restart's new program has started
+
+A restart gives up the old program's memory once the new one has started. A load that fails before then costs nothing. One that fails later serves from a part of the state. In 0.6.0 the start ended once the thread that listened had waited, or all threads had.
+Model testers showed three ordinary servers that load later: in an engine's thread, after a sleep, and after a dial (bugs 10802 and 13302). Each then gave out its order numbers again.
+
+No call says "I have loaded", so any rule is a guess. These were weighed:
+
+| Option | Verdict |
+|---|---|
+| Wait until every thread has waited or spun | It mends only the first server. And alone it waits for good for a thread that always computes, so that not even force could restart that server |
+| Wait until it listens | It misses the engine's thread. A program that only dials never listens, and the new program cannot reach a peer before the restart has succeeded |
+| Wait out every sleep | Most servers have a thread that sleeps in a loop. Each restart would pause clients for the longest such sleep |
+| Skip the clock ahead instead | The program's clock could never come back |
+| Demand that it reads every file that the old one wrote | Nobody reads a log, so nearly every restart would need force, which then says nothing |
+| **Go by its threads and by its reads together** | Chosen |
+
+The layer knows which files the old program left, and which of those the new one has read. While a thread runs or sleeps, the start goes on, until for some time the program has neither read such a file nor taken memory:
+
+| It has read | A thread computes, or it has yet to listen as the old one did | Threads only sleep or spin |
+|---|---|---|
+| None of them | 10 s, then a doubt | 3 s, then a doubt |
+| Some | 10 s, then a doubt | 1 s |
+| All, or there are none | 3 s | 0.1 s |
+
+A sleep that would end after the limit is not waited for. A wait for a peer cannot be, and is a doubt in the same cases. So a long load is followed for as long as it gets on, within `--timeout`, and a server whose threads all wait properly pauses no longer than before.
+
+A spinner counts as a sleeper, and not as a thread that has waited. The scheduler's guess of a spin is weaker during a start, since no tracker counts written pages yet.
+
+## Costs
+
+`examples/desk.cpp` spins, and never reads its journal, so its restart pauses a second longer. A server that reads none of its files and has a sleeping thread now needs `--force`, which is right, since its restart keeps nothing.
+
+## What is left
+
+- A server that listens, has read one of its files, and goes on loading only after a sleep of over a second, a peer's answer or a client's request. From outside it equals one that has loaded all that it needs.
+- A host of 0.6.0 does not know the new doubts, though it sees each failure within the longer start. A program that 0.6.0 linked starts as it did.

@@ -1,0 +1,64 @@
+// Programs for a restart, which come to the file "journal" only after something else. Their load then fails.
+#include <arpa/inet.h>
+#include <fcntl.h>
+
+#include <chrono>
+#include <thread>
+
+#include "tests/posix/program/cases.h"
+
+namespace cases {
+namespace {
+
+using namespace std::chrono_literals;
+
+void fail_to_load() {
+  take(open("journal", O_RDONLY));
+  _exit(3);
+}
+
+void listen_beside(void (*engine)()) {
+  const int listener = socket(AF_INET, SOCK_STREAM, 0);
+  listen(listener, 1);
+  std::thread(engine).detach();
+  accept(listener, nullptr, nullptr);
+}
+
+CASE(load_in_another_thread) {
+  listen_beside([] {
+    for (uint64_t step = 0; step < 200'000'000; ++step) asm volatile("" : "+r"(step));
+    fail_to_load();
+  });
+}
+
+CASE(load_after_a_sleep) {
+  std::this_thread::sleep_for(200ms);
+  fail_to_load();
+}
+
+CASE(load_after_a_long_sleep) {
+  listen_beside([] {
+    std::this_thread::sleep_for(1h);
+    fail_to_load();
+  });
+}
+
+CASE(load_after_many_refusals) {
+  execl("/loader", "loader", nullptr);
+  for (uint16_t port = 100; port < 400; ++port) {
+    const sockaddr_in unlisted{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
+    const int fd = socket(AF_INET, SOCK_STREAM, 0);
+    connect(fd, reinterpret_cast<const sockaddr*>(&unlisted), sizeof unlisted);
+    close(fd);
+  }
+  listen_beside([] {});
+}
+
+CASE(load_after_a_dial) {
+  const sockaddr_in peer{AF_INET, htons(9), {htonl(INADDR_LOOPBACK)}};
+  connect(socket(AF_INET, SOCK_STREAM, 0), reinterpret_cast<const sockaddr*>(&peer), sizeof peer);
+  fail_to_load();
+}
+
+}  // namespace
+}  // namespace cases
