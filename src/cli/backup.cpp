@@ -2,6 +2,7 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <climits>
@@ -50,6 +51,13 @@ Result<> check_replaceable(const Path& path) {
               path.string());
 }
 
+// Which file has that name, if any.
+std::pair<ino_t, time_t> identity_of(const Path& path) {
+  struct stat status{};
+  if (::stat(path.c_str(), &status) != 0) return {};
+  return {status.st_ino, status.st_mtim.tv_sec * std::nano::den + status.st_mtim.tv_nsec};
+}
+
 // A backup that runs has its draft locked.
 void remove_abandoned_drafts(const Path& target) {
   const Path folder = std::filesystem::absolute(target).parent_path();
@@ -81,6 +89,7 @@ class Target {
     if (path_.extension() == kDraftExtension)
       return fail("only unfinished backups end with {}; choose another name", kDraftExtension);
     CCR_TRY(check_replaceable(path_));
+    replaced_ = identity_of(path_);
     remove_abandoned_drafts(path_);
     draft_ = fmt::format("{}.{:x}{}", path_.string(), random_id(), kDraftExtension);
     file_ = CCR_TRY(open_file(draft_, O_WRONLY | O_CREAT | O_EXCL));
@@ -104,9 +113,16 @@ class Target {
   Result<> commit() {
     if (is_stream()) return {};
     CCR_TRY(sync());
+    const Path folder = std::filesystem::absolute(path_).parent_path();
+    const Fd locked = CCR_TRY(open_file(folder, O_RDONLY | O_DIRECTORY));
+    ::flock(locked.get(), LOCK_EX);  // where there are no locks, a moment is left for a race
     CCR_TRY(check_replaceable(path_));
+    if (identity_of(path_) != replaced_) {
+      return fail("another backup has been written to {} meanwhile, and may be newer, so it is not replaced",
+                  path_.string());
+    }
     if (::rename(draft_.c_str(), path_.c_str()) != 0) return fail_errno("cannot write {}", path_.string());
-    return sync_directory(std::filesystem::absolute(path_).parent_path());
+    return sync_directory(folder);
   }
 
  private:
@@ -132,6 +148,7 @@ class Target {
 
   Path path_;
   Path draft_;
+  std::pair<ino_t, time_t> replaced_;
   std::stop_token stop_;
   Fd file_;
   uint64_t size_ = 0;

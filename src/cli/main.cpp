@@ -74,6 +74,8 @@ int run(std::vector<std::string> arguments) {
   common.stop = *stop;
   if (const Result<> done = (*command)->run(common); !done)
     return report(done.error(), done.error().code == kChangedButUnprotected ? 3 : 1);
+  if (const Result<> written = check_output_was_written(); !written)
+    return report(written.error(), std::max((*command)->exit_code(), 1));
   return (*command)->exit_code();
 }
 

@@ -19,14 +19,15 @@ constexpr std::string_view kClearLine = "\r\x1b[K";
 
 struct Screen {
   std::mutex mutex;
+  int output_error = 0;
   bool shows_progress = false;
   std::string logged_progress;
   Time next_logged_progress = Clock::now() + kLoggedProgressInterval;
 } screen;
 
 void write(std::FILE* to, std::string_view text) {
-  std::fwrite(text.data(), 1, text.size(), to);
-  std::fflush(to);
+  if ((std::fwrite(text.data(), 1, text.size(), to) < text.size() || std::fflush(to) != 0) && to == stdout)
+    screen.output_error = errno;
 }
 
 void write_over_progress(std::FILE* to, std::string_view text) {
@@ -40,6 +41,13 @@ void write_over_progress(std::FILE* to, std::string_view text) {
 void print(std::string_view text) { write_over_progress(stdout, text); }
 void note(std::string_view line) { write_over_progress(stderr, one_line(std::string(line)) + "\n"); }
 bool output_closed() { return std::ferror(stdout) != 0; }
+
+Result<> check_output_was_written() {
+  const std::lock_guard lock(screen.mutex);
+  if (screen.output_error == 0 || screen.output_error == EPIPE) return {};
+  errno = screen.output_error;
+  return fail_errno("cannot write to standard output");
+}
 
 void show_progress(std::string_view line) {
   const std::lock_guard lock(screen.mutex);

@@ -14,6 +14,7 @@ namespace ccr::cli {
 void print(std::string_view text);
 void note(std::string_view line);
 bool output_closed();
+Result<> check_output_was_written();  // a reader that has left wanted no more
 
 template <typename... Args>
 void say(fmt::format_string<Args...> format, Args&&... args) {

@@ -3,6 +3,7 @@
 import fcntl
 import json
 import lzma
+import os
 import random
 import re
 import signal
@@ -220,6 +221,35 @@ def test_a_backup_removes_only_abandoned_drafts_and_needs_its_output(scope, bina
     assert [draft.exists() for draft in drafts] == [False, True, True]
     with pytest.raises(Failure, match="standard output is closed"):
         run(["sh", "-c", 'exec "$@" >&-', "sh", *cluster.control.command("backup", "kv", "-")])
+
+
+def test_a_backup_that_was_overtaken_keeps_the_newer_one(scope, binaries, tmp_path, cluster):
+    create(cluster, "kv", binaries / "ccr-kv")
+    file = tmp_path / "kv.ccr"
+    command = cluster.control.command("backup", "kv", file)
+
+    def stop_one_halfway():
+        backup = subprocess.Popen(command, stderr=subprocess.PIPE, text=True)
+        scope.callback(backup.kill)
+        while backup.poll() is None and not any(tmp_path.glob("*.ccr-draft")):
+            pass
+        backup.send_signal(signal.SIGSTOP)
+        if backup.returncode is None:
+            os.waitid(os.P_PID, backup.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        if any(draft.stat().st_size == 0 for draft in tmp_path.glob("*.ccr-draft")):
+            return backup
+        backup.send_signal(signal.SIGCONT)
+        backup.wait()
+
+    earlier = wait_for("a backup that has stopped halfway", stop_one_halfway)
+    run(command)
+    newer = file.stat().st_ino
+    earlier.send_signal(signal.SIGCONT)
+    assert "may be newer" in earlier.communicate()[1]
+    assert (earlier.returncode, file.stat().st_ino) == (1, newer)
+
+    with pytest.raises(Failure, match="cannot write to standard output: No space"):
+        run(["sh", "-c", 'exec "$@" >/dev/full', "sh", *cluster.control.command("status")])
 
 
 def test_a_backup_destroys_no_file_but_the_backup_that_it_is_given(binaries, tmp_path, cluster):
