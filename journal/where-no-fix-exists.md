@@ -103,3 +103,21 @@ Neither ends the kind, which takes no outage at all: a gateway that stalls for u
 | A command that founds the cluster, without which `create` refuses an empty etcd | It would stop an unattended `apply`, at the price of one more step for every new cluster. It moves the guess to whoever scripts that step, and a backup of etcd from before the first host still looks new |
 
 Nothing is destroyed: the old hosts keep their copies, which `ccr status` lists when they return.
+
+## A restart accepts a partial save
+
+**The claim.** No rule can refuse every restart that loses confirmed state, and accept an ordinary one.
+
+**The proof.** Take a server that counts requests in two variables, `a` and `b`, and on SIGTERM writes `a` to a file. In one deployment `b` is a statistic, which starts again at 0 by design. In another it is a balance that clients were told, and the author forgot to save it.
+The two have the same code, memory, calls, files and replies, before the restart and after it. Only the author's intent differs. So ccr does the same with both: it either loses the balance, or refuses a right restart.
+To refuse both is to refuse every server that drops anything which a client has seen, such as Redis with its `INFO` counters. Each restart would then need `--force`, and the balance would be lost by force.
+
+| Attempt, on paper | Why it fails |
+|---|---|
+| Compare the old memory with the new program's after its load | Another build has another layout. Even the same build differs in each pointer, cache and statistic, and nothing marks the bytes that matter |
+| Demand that the save reads all memory that requests wrote | Indexes, buffers and free blocks are written and rightly never saved. A save may also read `b` and not write it |
+| Ask both programs the same requests, and compare their replies | ccr knows no protocol, so it has no request that covers the state, nor one that is harmless. Times and ids differ rightly |
+| Replay all input into the new program in place of a save | No log reaches back to the start, and threads, clocks and peers make a replay differ |
+
+**What the proof leaves out** is a save or a load that is partial because of ccr: for lack of memory, room or a call, or because the start was cut short. Those are noticed, and need force. Looking for more of them found [bugs 10802 and 13302](when-a-start-ends.md), 13301, 13308 and 13309.
+An operator who knows the program can still compare: restore a backup under another name with the new program, and ask it.

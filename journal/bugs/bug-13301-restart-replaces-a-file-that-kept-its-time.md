@@ -6,4 +6,4 @@ A server saved over a `--file`, and set the old times again, as `cp -p` does. A 
 
 Only the time told that a file was as it was given. The file now has a flag for that, which any write clears, and which a new file lacks. It costs nothing, and needs a program that is linked again.
 
-`test_apply_knows_what_a_server_has_and_withdraws_the_rest` shows it. That test also shows a mistake found on the way: a `file` that a fleet's file had withdrawn stayed in the server, though `apply` then called it unchanged.
+`test_apply_knows_what_a_server_has_and_withdraws_the_rest` shows it.

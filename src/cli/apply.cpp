@@ -5,6 +5,7 @@
 #include "cli/flags.h"
 #include "cli/fleet.h"
 #include "cli/jobs.h"
+#include "cli/keyed_hash.h"
 #include "cli/lifecycle.h"
 #include "cli/set.h"
 #include "cli/survey.h"
@@ -156,7 +157,7 @@ class ApplyCommand : public Command {
     const size_t skipped = std::erase_if(
         wanted, [&](const Blueprint& one) { return listing.find_unreadable(one.spec.name) != nullptr; });
     const FleetPlan plan =
-        plan_fleet(wanted, running, CCR_TRY(read_files_notes(*cluster.directory)), upgrades());
+        plan_fleet(wanted, running, CCR_TRY(read_notes(cluster, wanted, running)), upgrades());
     CCR_TRY(check_ports(plan, running));
     if (const auto server = std::ranges::find_if(plan.outdated, has_main);
         server != plan.outdated.end() && !restart_)
@@ -187,6 +188,28 @@ class ApplyCommand : public Command {
   Upgrades upgrades() const {
     if (reload_files_) return Upgrades::kAlsoAllWithFiles;
     return upgrade_ ? Upgrades::kThoseThatDiffer : Upgrades::kNone;
+  }
+
+  // One that matches its workload's files comes with their plain hash. In etcd it gets the newest secret's
+  // key.
+  Result<std::vector<directory::FilesNote>> read_notes(const Cluster& cluster,
+                                                       const std::vector<Blueprint>& wanted,
+                                                       const std::vector<protocol::Spec>& running) const {
+    std::vector<directory::FilesNote> notes = CCR_TRY(read_files_notes(*cluster.directory));
+    for (const Blueprint& blueprint : wanted) {
+      const auto spec = std::ranges::find(running, blueprint.spec.name, &protocol::Spec::name);
+      if (spec == running.end()) continue;
+      const auto noted = std::ranges::find(notes, spec->id, &directory::FilesNote::workload);
+      const std::string hash = blueprint.users_files_hash();
+      if (noted == notes.end() || !is_noted_as(cluster.security, spec->id, hash, noted->hash)) continue;
+      if (const std::string keyed = keyed_hash(cluster.security, spec->id, hash);
+          keyed != noted->hash && !dry_run_) {
+        CCR_TRY(check_secret(cluster));
+        CCR_TRY(replace_hash(*cluster.directory, *noted, keyed));
+      }
+      noted->hash = hash;
+    }
+    return notes;
   }
 
   Result<> check_ports(const FleetPlan& plan, const std::vector<protocol::Spec>& running) const {

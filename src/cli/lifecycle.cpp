@@ -1,4 +1,5 @@
 #include "cli/lifecycle.h"
+#include "cli/keyed_hash.h"
 
 #include <algorithm>
 #include <sstream>
@@ -337,7 +338,9 @@ Result<> create_workload(const Cluster& cluster, const Blueprint& blueprint, Pri
     const bool keeps_inputs = blueprint.admit && spec.streams == protocol::StreamKind::kPaced;
     std::ignore = write_files_note(  // they then count as changed
         *cluster.directory,
-        {spec.id, spec.conversion, keeps_inputs ? directory::kUnknownFiles : blueprint.users_files_hash()});
+        {spec.id, spec.conversion,
+         keeps_inputs ? directory::kUnknownFiles
+                      : keyed_hash(cluster.security, spec.id, blueprint.users_files_hash())});
     cluster.log_event(
         spec.name, fmt::format("created, with {} on {}", format_size(spec.heap_bytes), describe_ports(spec)));
     return {};

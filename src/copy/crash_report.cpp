@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <charconv>
+
 #include "base/priority.h"
 #include "channel/post_mortem.h"
 
@@ -13,17 +15,20 @@ constexpr Duration kInputLife = 7 * 24h;
 constexpr size_t kShownFrames = 12;
 constexpr size_t kLongestName = 120;
 
+bool is_old(const Path& file) {
+  std::error_code error;
+  const auto written = std::filesystem::last_write_time(file, error);
+  return !error && decltype(written)::clock::now() - written > kInputLife;
+}
+
 // The names of a workload's files sort by time.
-void remove_old_inputs(const Path& folder, const std::string& prefix) {
+void remove_surplus_inputs(const Path& folder, const std::string& prefix) {
   std::vector<Path> files = list_directory(folder).value_or(std::vector<Path>());
   std::ranges::sort(files, std::greater());
   size_t own = 0;
   for (const Path& file : files) {
     std::error_code error;
-    const auto written = std::filesystem::last_write_time(file, error);
-    if (error || file.extension() != ".input") continue;
-    const bool is_surplus = file.filename().string().starts_with(prefix) && ++own > kInputsKept;
-    if (is_surplus || decltype(written)::clock::now() - written > kInputLife)
+    if (file.extension() == ".input" && file.filename().string().starts_with(prefix) && ++own > kInputsKept)
       std::filesystem::remove(file, error);
   }
 }
@@ -34,7 +39,7 @@ Result<Path> keep_input(const Services& services, const protocol::Spec& spec, By
   Path file = folder / fmt::format("{}{}.input", prefix, when / 1us);
   CCR_TRY(make_private_directory(folder));
   CCR_TRY(replace_file(file, input));
-  remove_old_inputs(folder, prefix);
+  remove_surplus_inputs(folder, prefix);
   return file;
 }
 
@@ -83,6 +88,25 @@ void report_crash(Services& services, const protocol::Spec& spec, const channel:
     if (const auto admitted = services.events.admit(spec.name, text, Clock::now()))
       add_event(services, spec, *admitted, when);
   });
+}
+
+void remove_unwanted_inputs(Services& services) {
+  const Path folder = services.data / "crashes";
+  std::map<protocol::WorkloadId, bool> is_deleted;
+  for (const Path& file : list_directory(folder).value_or(std::vector<Path>())) {
+    const std::string name = file.filename();
+    protocol::WorkloadId id = 0;
+    if (file.extension() != ".input" ||
+        *std::from_chars(name.data(), name.data() + name.size(), id, 16).ptr != '-')
+      continue;
+    if (!is_deleted.contains(id)) {
+      const Result<bool> answer = services.directory.is_deleted_with_secret(id);
+      if (!answer) return;
+      is_deleted[id] = *answer;
+    }
+    std::error_code error;
+    if (is_deleted[id] || is_old(file)) std::filesystem::remove(file, error);
+  }
 }
 
 void report_refusals(Services& services, const protocol::Spec& spec,

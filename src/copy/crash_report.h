@@ -10,6 +10,9 @@ namespace ccr::copy {
 // while the guest restarts.
 void report_crash(Services& services, const protocol::Spec& spec, const channel::Crash& crash);
 
+// Those of deleted workloads, and any that are old. It may wait for etcd.
+void remove_unwanted_inputs(Services& services);
+
 // In the guest's log, and as events.
 void report_refusals(Services& services, const protocol::Spec& spec,
                      const std::vector<channel::Refusal>& refusals);

@@ -19,6 +19,14 @@ Result<> add_files_note(Directory& directory, const FilesNote& note) {
   return {};
 }
 
+Result<> replace_hash(Directory& directory, FilesNote note, const std::string& hash) {
+  const std::string key = keys::files(note.workload), before = encode_value(note);
+  note.hash = hash;
+  CCR_TRY(directory.etcd().commit(
+      {.when = {txn::value_is(key, before)}, .then = {txn::put(key, encode_value(note))}}));
+  return {};
+}
+
 Result<std::string> read_files_hash(Directory& directory, const protocol::Spec& spec) {
   const auto found = CCR_TRY(directory.etcd().read({txn::get(keys::files(spec.id))})).ranges[0];
   return files_hash_in(decode_readable<FilesNote>(found), spec);

@@ -15,6 +15,8 @@ struct FilesNote {
 
 Result<> write_files_note(Directory& directory, const FilesNote& note);
 Result<> add_files_note(Directory& directory, const FilesNote& note);  // unless the workload has one
+Result<> replace_hash(Directory& directory, FilesNote note,
+                      const std::string& hash);  // unless it has changed
 Result<std::vector<FilesNote>> read_files_notes(Directory& directory);
 Result<std::string> read_files_hash(Directory& directory, const protocol::Spec& spec);
 

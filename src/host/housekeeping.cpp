@@ -1,5 +1,6 @@
 #include "host/housekeeping.h"
 
+#include "copy/crash_report.h"
 #include "host/known_disks.h"
 #include "host/log_relay.h"
 #include "host/stopgaps.h"
@@ -11,6 +12,7 @@ namespace {
 using enum Chores::Thread;
 
 constexpr Duration kLogTestInterval = 2s;
+constexpr Duration kInputSweepInterval = 5s;  // it asks etcd about each workload that has crashed here
 
 std::vector<Chores::Handle> add_all(Chores& chores, std::initializer_list<Chores::Chore> all) {
   std::vector<Chores::Handle> handles;
@@ -68,6 +70,7 @@ std::vector<Chores::Handle> keep_disk(Services& services, Copies& copies) {
                    [&] { return !services.stopgaps.workloads().empty(); }},
                   {kLogTestInterval, [&](const auto&) { services.disk_probe.start(); },
                    [&] { return has_standby(copies) || services.cannot_log_from.load() != Time::max(); }},
+                  {kInputSweepInterval, [&](const auto&) { copy::remove_unwanted_inputs(services); }},
                   {1s, [&](const auto&) { scrub_programs(services, copies); }}});
 }
 

@@ -1,9 +1,11 @@
 // Flags, the configuration file and the fleet's file.
 #include <gmock/gmock.h>
 
+#include "base/hash.h"
 #include "cli/command_line.h"
 #include "cli/flags.h"
 #include "cli/fleet.h"
+#include "cli/keyed_hash.h"
 #include "tests/directory/test_etcd.h"
 
 namespace ccr::testing {
@@ -171,6 +173,19 @@ TEST_F(Fleet, AServerThatKeepsOtherInputsThanARestartGivesIsNotKnown) {
   EXPECT_EQ(given.files_hash_after("of others"), directory::kUnknownFiles);
   given.files = {};
   EXPECT_EQ(given.files_hash_after("of others"), "of others");
+}
+
+TEST_F(Fleet, ANoteInEtcdTakesTheSecretToTest) {
+  const auto security = [&](const char* name) { return must(net::Security::load(folder.path / name)); };
+  for (const char* name : {"first", "second.old"}) folder.write(name, "the first of two secrets");
+  for (const char* name : {"second", "stranger"}) folder.write(name, "the second of two secrets");
+  const std::string hash = sha256_hex(as_bytes("a password")),
+                    noted = cli::keyed_hash(security("first"), 1, hash);
+  EXPECT_NE(noted, cli::keyed_hash(security("first"), 2, hash));
+  EXPECT_TRUE(cli::is_noted_as(security("second"), 1, hash, noted));
+  EXPECT_FALSE(cli::is_noted_as(security("stranger"), 1, hash, noted));
+  EXPECT_FALSE(cli::is_noted_as(security("first"), 1, sha256_hex(as_bytes("another")), noted));
+  EXPECT_TRUE(cli::is_noted_as(security("first"), 1, hash, hash));  // as 0.6.0 wrote it
 }
 
 TEST_F(Fleet, MistakesAreNamed) {

@@ -142,6 +142,8 @@ def test_a_crash_names_its_functions_and_keeps_its_input(scope, binaries, cluste
     assert kept.read_bytes() == "crash \xe9\r\n".encode() and kept.stat().st_mode & 0o777 == 0o600
     Client(scope, port).await_reset("abort")
     assert re.search("SIGABRT.* abort <- .*ccr_on_data", crash_events(cluster, 4)[-1])
+    run(cluster.control.command("delete", "tally", "--yes"))
+    wait_for("the removal of its inputs", lambda: not kept.exists())
 
 
 def test_a_switchover_loses_no_line_of_the_log(scope, binaries, cluster):

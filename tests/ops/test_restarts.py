@@ -265,3 +265,6 @@ def test_a_new_program_gets_what_a_backups_program_saves(scope, cluster, binarie
         with pytest.raises(Failure, match=f"{words}.*--force"):
             restore(obstacle, port + 2)
     assert restore("forced", port + 2, "--force") == "0"
+    flags = [f"--port={port + 3}:7000", "--from", tmp_path / "forced", "--force"]
+    program = binaries / "ccr-posix-server", "load_after_many_refusals"
+    assert "loaded only a part" in expect(cluster, 0, "create", "late", *flags, "--", *program)

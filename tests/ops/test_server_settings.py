@@ -1,9 +1,10 @@
 """What a program with a main is given: its environment, its files and its time zones."""
 
 import json
+import re
 
 from harness.processes import run
-from operating import Client, cut_power, expect, fail_over, notes
+from operating import Client, cut_power, etcdctl, expect, fail_over, notes
 
 SECRET = "hunter2 = 'é'"
 
@@ -69,6 +70,8 @@ def test_apply_knows_what_a_server_has_and_withdraws_the_rest(scope, cluster, bi
     apply(0, ["key", "seed"])
     client = Client(scope, port)
     assert notes(client, "show_mode\nkey") == [str(0o600)]
+    first_note = etcdctl(cluster, "get", "--prefix", "--print-value-only", "/ccr/files/")
+    assert re.search('"hash":"[0-9a-f]{32}"', first_note)  # a signature, and no plain SHA-256
     expect(cluster, 0, "cp", tmp_path / "seed", "app:copied")
     assert "not known what it was given" in apply(1, ["key", "seed"])
     notes(client, "rewrite_keeping_times\nseed")
