@@ -7,7 +7,7 @@ add_custom_command(
           -c ${CMAKE_CURRENT_SOURCE_DIR}/filter.bpf.c -o ${filter}
   COMMAND ${CMAKE_COMMAND} -DINPUT=${filter} -DOUTPUT=${filter}.inc -P ${CMAKE_CURRENT_SOURCE_DIR}/embed.cmake
   BYPRODUCTS ${filter}.inc
-  DEPENDS filter.bpf.c filter_layout.h headers.bpf.h kept_segments.bpf.h embed.cmake
+  DEPENDS filter.bpf.c checksums.bpf.h filter_layout.h headers.bpf.h kept_segments.bpf.h embed.cmake
           ${PROJECT_SOURCE_DIR}/src/protocol/tcp/gate.h ${PROJECT_SOURCE_DIR}/src/protocol/tcp/cookie.h)
 add_custom_target(ccr_edge_filter DEPENDS ${filter})
 

@@ -14,6 +14,7 @@ using tcp::Ip;
 
 constexpr size_t kTcpBytes = 20;
 constexpr size_t kIpV4Bytes = 20;
+constexpr uint8_t kLateCopyBit = 0x08;  // beside the size of a TCP header
 constexpr uint8_t kHops = 64;
 constexpr uint8_t kDiscoveryHops = 255;  // which proves that no router has passed it on
 constexpr std::array<uint8_t, 6> kArpOfIpV4 = {0, 1, 8, 0, 6, 4};
@@ -109,7 +110,9 @@ Packet parse_tcp(const Datagram& datagram) {
   tcp::Segment segment{.tuple = {datagram.from, read16(reader), read16(reader)}};
   segment.header.seq = read32(reader);
   segment.header.ack = read32(reader);
-  const size_t header_bytes = (reader.fixed<uint8_t>() >> 4) * 4;
+  const auto size_and_bits = reader.fixed<uint8_t>();
+  const size_t header_bytes = (size_and_bits >> 4) * 4;
+  segment.header.is_late_copy = (size_and_bits & kLateCopyBit) != 0;
   segment.header.flags = reader.fixed<uint8_t>();
   segment.header.window = read16(reader);
   reader.raw(4);
@@ -211,6 +214,12 @@ Bytes discovery_frame(IcmpType type, uint8_t flags, const tcp::Neighbour& from, 
   return frame;
 }
 
+void write_recall(Bytes& to, const Ip& address, Recall recall) {
+  recall.magic = kRecallMagic;
+  std::memcpy(recall.address, address.bytes.data(), sizeof recall.address);
+  Writer(to).fixed(recall);
+}
+
 }  // namespace
 
 Packet parse_frame(ByteView frame) {
@@ -219,7 +228,10 @@ Packet parse_frame(ByteView frame) {
   const auto sender = reader.fixed<Mac>();
   const uint16_t type = read16(reader);
   if (type == ETHERTYPE_ARP) return parse_arp(reader);
-  if (type == kRecallType) return reader.fixed<Recall>().kind == kHasMore ? Keeper{sender} : Packet();
+  if (type == kRecallType) {
+    const auto recall = reader.fixed<Recall>();
+    return recall.kind == kChallenge ? Keeper{sender, recall.asker, recall.challenge} : Packet();
+  }
   if (type != ETHERTYPE_IP && type != ETHERTYPE_IPV6) return {};
   const std::optional<Datagram> datagram = read_datagram(reader, type == ETHERTYPE_IP);
   if (!datagram) return {};
@@ -293,14 +305,17 @@ Bytes proof_frame(const tcp::Neighbour& host) {
   return frame;
 }
 
-Bytes recall_frame(const tcp::Neighbour& own, const Mac& keeper, const tcp::CookieKey& key, uint32_t asker) {
-  Recall recall{.magic = kRecallMagic,
-                .kind = kGiveBack,
-                .asker = asker,
-                .proof = tcp::recall_proof(&key, own.mac.data(), asker)};
-  std::memcpy(recall.address, own.ip.bytes.data(), sizeof recall.address);
-  Bytes frame = ethernet_header(keeper, own.mac, kRecallType);
-  Writer(frame).fixed(recall);
+Bytes who_keeps_frame(const tcp::Neighbour& own, const Mac& to, uint32_t asker) {
+  Bytes frame = ethernet_header(to, own.mac, kRecallType);
+  write_recall(frame, own.ip, {.kind = kWhoKeeps, .asker = asker});
+  return frame;
+}
+
+Bytes recall_frame(const tcp::Neighbour& own, const Keeper& keeper, const tcp::CookieKey& key) {
+  Bytes frame = ethernet_header(keeper.mac, own.mac, kRecallType);
+  const uint64_t proof = tcp::recall_proof(&key, frame.data(), keeper.asker, keeper.challenge);
+  write_recall(frame, own.ip,
+               {.kind = kGiveBack, .asker = keeper.asker, .challenge = keeper.challenge, .proof = proof});
   return frame;
 }
 

@@ -23,8 +23,10 @@ struct Ping {
   tcp::Ip from;
   ByteView body;  // after the checksum
 };
-struct Keeper {  // an earlier owner's machine, whose filter has more segments to give back
+struct Keeper {  // an earlier owner's machine, whose filter may have segments to give back
   Mac mac;
+  uint32_t asker = 0;
+  uint32_t challenge = 0;
 };
 using Packet = std::variant<std::monostate, tcp::Segment, Question, Claim, Ping, Keeper>;
 
@@ -43,8 +45,9 @@ Bytes probe_frame(const Mac& own, const tcp::Ip& target);
 
 Bytes proof_frame(const tcp::Neighbour& host);  // from that machine to itself. It is TCP, and means nothing
 
-// For an earlier owner's filter, or for all (T7).
-Bytes recall_frame(const tcp::Neighbour& own, const Mac& keeper, const tcp::CookieKey& key, uint32_t asker);
+// T7. The first is for an earlier owner's filter, or for all. The second answers one's challenge.
+Bytes who_keeps_frame(const tcp::Neighbour& own, const Mac& to, uint32_t asker);
+Bytes recall_frame(const tcp::Neighbour& own, const Keeper& keeper, const tcp::CookieKey& key);
 
 tcp::Ip solicited_group(const tcp::Ip& ip);  // to which questions about an IPv6 address go
 

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "edge/raw_sockets.h"
 #include "tests/edge/rig.h"
 
 namespace ccr::edge {
@@ -55,6 +56,34 @@ TEST_P(Proofs, ShowAnAddressThatItsProgramsHaveGone) {
     std::ignore = canary.prove(device());
     EXPECT_TRUE(edge.mend(device(), canary.count_proven()));
     return std::system("tc filter show dev eth0 egress | grep -q 'handle 0xa090065 '") == 0;
+  }));
+}
+
+TEST_P(Proofs, AnAddressFollowsItsDevice) {
+  tcp::StandIn guest;
+  Edge edge(loop_, reserve(network_->address(101)).value(), {}, guest);
+  guest.inherit(edge.service(), {});
+  ASSERT_TRUE(edge.start(Clock::now()));
+  run("ip link set eth0 address 02:00:00:00:00:77; ip address add 10.9.0.77/24 dev eth0");
+  const net::SocketAddress local = socket_address(network_->address(77).ip, 0);
+  Fd socket = open_socket();
+  ASSERT_EQ(::bind(socket.get(), local.get(), local.size), 0);
+  ASSERT_TRUE(edge.mend(device(), 0));
+
+  const net::SocketAddress to = socket_address(network_->address(101).ip, tcp::kEchoPort);
+  std::array sockets{std::move(socket),
+                     network_->inside(Network::kClients, [this] { return open_socket(); })};
+  for (Fd& one : sockets) {
+    ASSERT_TRUE(::connect(one.get(), to.get(), to.size) == 0 || errno == EINPROGRESS);
+    peers_.emplace_back(loop_, std::move(one), Peer::Habits(), peers_.size());
+  }
+  EXPECT_TRUE(run_until([&] {
+    const Time now = Clock::now();
+    guest.close_epoch(now);
+    guest.release_epoch(now);
+    edge.set_lease(now + 1s);
+    edge.tick(now);
+    return peers_.front().received() > 0 && peers_.back().received() > 0;
   }));
 }
 

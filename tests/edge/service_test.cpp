@@ -1,6 +1,7 @@
 // One primary on the real kernel.
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <linux/if_ether.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <sched.h>
@@ -141,13 +142,6 @@ TEST_P(Served, ResetsGoBothWays) {
   ASSERT_TRUE(run_until([&] { return status.phase == tcp::Phase::kReset; }));
   EXPECT_EQ(status.error, ECONNRESET);
   EXPECT_FALSE(status.input_ended);
-}
-
-TEST_P(Served, AnUrgentByteKeepsItsPlace) {
-  const Peer& peer = connect(tcp::kSleepyPort, {.interval = 1h, .reads = false});
-  ASSERT_TRUE(run_until([&] { return peer.sent() == 100; }));
-  ASSERT_EQ(::send(peer.socket().get(), "abc", 3, MSG_OOB), 3);
-  EXPECT_TRUE(run_until([&] { return peer.unacknowledged() == 0 && record().input.begin() == 103; }));
 }
 
 TEST_P(Served, AFloodOfSynsAndNoiseStopsNobody) {
@@ -331,24 +325,35 @@ TEST_P(Served, APrimaryGetsBackWhatAStandbyCaughtInVain) {
   EXPECT_TRUE(run_until([&] { return peer.received() == 6000; }));
 }
 
-// The keeper answers in order, so the second question shows that the first got nothing.
-TEST_P(Served, ASynIsGivenBackOnlyToWhoHasTheKey) {
+// The keeper answers in order, so its next challenge shows that a question got nothing.
+TEST_P(Served, ASynIsGivenBackOnlyForAFreshProof) {
   hosts_mac = device(machine_).mac;
   const Device own = device(Network::kClients);
-  const Fd wire = open_frame_socket(own, GetParam() ? 0x86dd : 0x800, 0).value();
+  const tcp::Neighbour asker{own.mac, workload_->ip()};
+  const Fd wire = open_frame_socket(own, ETH_P_ALL, 0).value();
   workload_->kill(primary_);
-  send_frame(wire, own, frame_to_address(network_->address(200).ip, 5555, {.flags = tcp::kSyn}));
-  const Mac stranger{2, 0, 0, 0, 0, 7};
-  network_->run(Network::kClients, "ip link set eth0 promisc on");
-  send_frame(wire, own, recall_frame({stranger, workload_->ip()}, hosts_mac, {{1, 2}}, 1));
-  std::array<uint8_t, kCapturedBytes> frame{};
-  ASSERT_TRUE(run_until([&] {
-    send_frame(wire, own, recall_frame({own.mac, workload_->ip()}, hosts_mac, {}, 2));
-    return ::recv(wire.get(), frame.data(), frame.size(), 0) > 0 &&
-           std::holds_alternative<tcp::Segment>(parse_frame(frame));
-  }));
-  EXPECT_EQ(std::get<tcp::Segment>(parse_frame(frame)).tuple.peer_port, 5555);
-  EXPECT_EQ(Reader(frame).fixed<Mac>(), own.mac);
+  Keeper keeper;
+  const auto count_given_for = [&](const Bytes& question) {
+    send_frame(wire, own, frame_to_address(network_->address(200).ip, 5555, {.flags = tcp::kSyn}));
+    send_frame(wire, own, question);
+    send_frame(wire, own, who_keeps_frame(asker, hosts_mac, 7));
+    int count = 0;
+    EXPECT_TRUE(run_until([&] {
+      std::array<uint8_t, kCapturedBytes> frame{};
+      ::recv(wire.get(), frame.data(), frame.size(), 0);
+      const Packet packet = parse_frame(frame);
+      count +=
+          std::holds_alternative<tcp::Segment>(packet) && std::get<tcp::Segment>(packet).header.is_late_copy;
+      if (std::holds_alternative<Keeper>(packet)) keeper = std::get<Keeper>(packet);
+      return std::holds_alternative<Keeper>(packet);
+    }));
+    return count;
+  };
+  EXPECT_EQ(count_given_for(recall_frame(asker, {hosts_mac}, {})), 0);
+  EXPECT_EQ(count_given_for(recall_frame(asker, keeper, {{1, 2}})), 0);
+  const Bytes proven = recall_frame(asker, keeper, {});
+  EXPECT_EQ(count_given_for(proven), 3);
+  EXPECT_EQ(count_given_for(proven), 0);
 }
 
 TEST_P(Served, AnIcmpErrorUndoesAPeersBackoff) {

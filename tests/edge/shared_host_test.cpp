@@ -82,6 +82,17 @@ TEST_P(SharedHost, ItsRulesAndTranslationsStopNoClient) {
   finish_all();
 }
 
+TEST_P(SharedHost, ItsRoutesBySourceServeAFarClient) {
+  network_->add_router(1500);
+  network_->run(
+      machine_,
+      fmt::format("ip -{0} route delete default; ip route add default via {1} table 9; ip -{0} rule add from "
+                  "{2} lookup 9; echo 0 >/proc/sys/net/ipv4/conf/all/rp_filter",
+                  GetParam() ? 6 : 4, network_->address(1).ip.text(), network_->address(100).text()));
+  connect(network_->inside(Network::kFarClients, [this] { return open_socket(); }), tcp::kEchoPort, {});
+  EXPECT_TRUE(run_until_all_progress());
+}
+
 // Any user may take the name that 0.6.0 locked.
 TEST_P(SharedHost, NoLocalNameKeepsASuccessorFromItsAddress) {
   const tcp::Ip& ip = workload_->ip();

@@ -47,10 +47,17 @@ TEST(Cookie, IsSipHash) {
 }
 
 TEST_F(GateTest, AMutedSocketTakesDataAndSaysNothing) {
-  gate = {.ack_limit = 100, .first_unacked = 7, .is_open = 1, .sent_end = 7, .is_muted = 1};
+  gate = {.ack_limit = 100,
+          .first_unacked = 7,
+          .inherited_end = 500,
+          .is_open = 1,
+          .kernel_unacked = 7,
+          .sent_end = 7,
+          .is_muted = 1};
   EXPECT_EQ(arrive({100, 500, 10, 9000, kAck}), kPass);
   EXPECT_EQ(header.ack, 6);
-  EXPECT_EQ(arrive({100, 1U << 30, 10, 9000, kAck}), kSwallow);
+  for (const uint32_t of_another_connection : {501U, 1U << 30, -1U})
+    EXPECT_EQ(arrive({100, of_another_connection, 10, 9000, kAck}), kSwallow);
   EXPECT_EQ(leave({6, 110, 0, 9000, kAck}), kSwallow);
   EXPECT_EQ(gate.kernel_ack, 110);
   EXPECT_FALSE(gate.is_heard);
@@ -58,17 +65,40 @@ TEST_F(GateTest, AMutedSocketTakesDataAndSaysNothing) {
 
 // Its number might hide that the peer has had more than the checkpoint (T5).
 TEST_F(GateTest, ALateCopyIsNoAnswerToAProbe) {
-  gate = {.ack_limit = 100, .first_unacked = 7, .inherited_end = 7, .is_open = 1, .is_inherited = 1};
-  EXPECT_EQ(arrive({100, 7, 10, 9000, kAck + int{kLateCopy}}), kPass);
-  EXPECT_EQ(header.flags, kAck);
+  gate = {.ack_limit = 100,
+          .first_unacked = 7,
+          .inherited_end = 7,
+          .is_open = 1,
+          .is_inherited = 1,
+          .kernel_unacked = 7};
+  EXPECT_EQ(arrive({100, 7, 10, 9000, kAck, 1}), kPass);
+  EXPECT_FALSE(header.is_late_copy);
   EXPECT_FALSE(gate.is_heard);
-  EXPECT_EQ(arrive({110, 8, 10, 9000, kAck + int{kLateCopy}}), kSwallowAndTell);
+  EXPECT_EQ(arrive({110, 8, 10, 9000, kAck, 1}), kSwallow);
+  EXPECT_EQ(gate.excess, kNoExcess);
+}
+
+TEST_F(GateTest, APeerIsAheadOnlyIfItSaysSoAgainToAProbe) {
+  gate = {.first_unacked = 7, .inherited_end = 7, .is_open = 1, .is_inherited = 1};
+  for (const uint32_t ack : {8, 8, 9}) {
+    EXPECT_EQ(arrive({100, ack, 0, 9000, kAck}), kSwallowAndTell);
+    EXPECT_EQ(gate.excess, kExcessSeen);
+  }
+  gate.excess = kExcessProbed;
+  arrive({100, 9, 10, 9000, kAck});
+  EXPECT_FALSE(gate.peer_is_ahead) << "an earlier connection's upload has one number throughout";
+  arrive({100, 9, 0, 9000, kAck});
   EXPECT_TRUE(gate.peer_is_ahead);
 }
 
-TEST_F(GateTest, TakesUrgentDataAsOrdinary) {
-  EXPECT_EQ(arrive({100, 7, 1, 9000, kAck | kUrg}), kPass);
+TEST_F(GateTest, PassesAnUrgentByteOnlyOnceItIsMarked) {
+  EXPECT_EQ(arrive({100, 7, 10, 9000, kAck | kUrg, 0, 11}), kPass);
   EXPECT_EQ(header.flags, kAck);
+  EXPECT_FALSE(gate.has_had_urgent) << "that byte is in a later segment";
+  EXPECT_EQ(arrive({100, 1U << 30, 1, 9000, kAck | kUrg, 0, 1}), kSwallowAndTell) << "a blind guess";
+  for (uint32_t i = 0; i <= kUrgentSlots; ++i)
+    EXPECT_EQ(arrive({100 + i, 7, 1, 9000, kAck | kUrg, 0, 1}), i < kUrgentSlots ? kPass : kSwallowAndTell);
+  EXPECT_EQ(gate.urgent_marks[1], urgent_mark_of(101));
 }
 
 TEST_F(GateTest, LeavesAnAckOfWhatNobodyHasSentToTheSocket) {

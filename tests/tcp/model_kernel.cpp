@@ -82,25 +82,26 @@ void ModelKernel::send(const Segment& segment, Recipient /*recipient*/) {
 }
 
 void ModelKernel::keep(const Packet& packet) {
-  for (; !kept_.empty() && now_ - kept_.front().first > Duration(kLongestKeptNs); kept_.pop_front())
+  for (; !kept_.empty() && now_ - kept_.front().arrived > Duration(kLongestKeptNs); kept_.pop_front())
     given_ -= given_ > 0;
   const Header& header = packet.segment.header;
   const auto found = sockets_.find(packet.segment.tuple);
   if (found != sockets_.end() ? is_worth_keeping(&found->second->gate(), &header)
                               : is_stray_worth_keeping(&header, 0))
-    kept_.emplace_back(now_, packet);
+    kept_.push_back({now_, packet, found != sockets_.end() ? found->second->gate().own_first : 0});
 }
 
 std::vector<Packet> ModelKernel::give_back(uint64_t asker) {
   if (std::exchange(asker_, asker) != asker) given_ = 0;
   std::vector<Packet> packets;
   for (; given_ < kept_.size(); ++given_) {
-    auto [arrived, packet] = kept_[given_];
+    auto [arrived, packet, own_first] = kept_[given_];
     Header& header = packet.segment.header;
     const auto found = sockets_.find(packet.segment.tuple);
-    const bool is_wanted = found != sockets_.end() ? is_worth_keeping(&found->second->gate(), &header)
+    const bool is_wanted = found != sockets_.end() ? found->second->gate().own_first == own_first &&
+                                                         is_worth_keeping(&found->second->gate(), &header)
                                                    : (header.flags & kSyn) != 0;
-    header.flags |= kLateCopy;
+    header.is_late_copy = 1;
     if (is_wanted && now_ - arrived <= Duration(kLongestKeptNs)) packets.push_back(std::move(packet));
   }
   return packets;

@@ -48,7 +48,12 @@ class ModelKernel final : public Kernel {
   const Time& now_;
   std::map<Tuple, ModelSocket*> sockets_;
   std::vector<Segment> captures_;
-  std::deque<std::pair<Time, Packet>> kept_;
+  struct Kept {
+    Time arrived;
+    Packet packet;
+    uint32_t own_first;
+  };
+  std::deque<Kept> kept_;
   uint64_t asker_ = 0;
   size_t given_ = 0;  // of those
 };

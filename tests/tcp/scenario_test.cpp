@@ -274,6 +274,14 @@ TEST_F(Scenario, APeerUsesItsPortAgainAtOnce) {
   finish();
 }
 
+TEST_F(Scenario, ARecalledSynTakesNoPortsFromALaterConnection) {
+  const ModelPeer& peer = world.connect(kEchoPort, {}, 5555);
+  ASSERT_TRUE(world.run_until([&] { return peer.is_done(); }, 2s));
+  world.send_from_nowhere({peer.tuple, {.seq = 1, .flags = kSyn, .is_late_copy = 1}});
+  world.run_for(100ms);
+  EXPECT_EQ(world.service().count_records(), 1);
+}
+
 TEST_F(Scenario, APeerThatHasRestartedReplacesItsConnection) {
   world.connect(kEchoPort, {.shuts_down_from = Time::max()}, 5555);
   world.run_for(1s);

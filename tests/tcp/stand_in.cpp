@@ -40,6 +40,7 @@ void TestCheckpoint::apply(const TestEntry& entry) {
 
 void StandIn::inherit(Service& service, const TestCheckpoint& checkpoint) {
   service_ = &service;
+  service.set_unconfirmed_bytes(checkpoint.output.size());
   service.set_ports({kEchoPort, kShortPort, kResetPort, kSinkPort, kSleepyPort});
   for (Connection* connection : service.inherited()) {
     CCR_CHECK(connection->phase() != Phase::kResolving);

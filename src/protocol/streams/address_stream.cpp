@@ -30,10 +30,12 @@ AddressStream::AddressStream(AddressEnvironment& environment, const Record& reco
       record_(record),
       input_(inherited.consumed),
       input_released_(inherited.consumed),
-      output_end_(inherited.output.begin()) {}
+      output_end_(inherited.output.begin()),
+      inherited_bytes_(inherited.output.size()) {}
 
 void AddressStream::use(tcp::Service& service) {
   service_ = &service;
+  service.set_unconfirmed_bytes(inherited_bytes_);
   service.set_ports(record_.spec.ports());
   for (tcp::Connection* socket : service.inherited()) inherit(*socket);
 }

@@ -151,6 +151,7 @@ class AddressStream final : public InputStream, public tcp::Listener {
 
   Index released_ = 0;
   uint64_t output_end_;
+  const uint64_t inherited_bytes_;  // of output
   uint64_t total_unsent_ = 0;
   uint64_t disconnected_ = 0;
 

@@ -5,6 +5,7 @@
 
 #include "base/time.h"
 #include "protocol/tcp/kernel.h"
+#include "protocol/tcp/urgent_bytes.h"
 
 namespace ccr::protocol::tcp {
 
@@ -110,6 +111,7 @@ class Connection {
   struct Promise {
     uint64_t consumed = 0;
     uint64_t received = 0;
+    uint64_t urgent = 0;
     Phase phase = Phase::kResolving;
     bool input_ended = false;
     bool is_closed = false;
@@ -122,6 +124,7 @@ class Connection {
     Status status;
     uint64_t consumed = 0;
     uint64_t received = 0;
+    uint64_t urgent = 0;  // bytes that were left out of those. Each moves the record's `peer_first` on
     uint64_t acknowledged = 0;
     uint64_t stored_end = 0;
     uint64_t resumes_at = 0;
@@ -161,7 +164,7 @@ class Connection {
   void take_options(const Segment& syn);
   bool on_segment(const Segment& segment);  // false if it calls for a reset
   void open_socket();
-  void listen();
+  void listen(uint64_t unconfirmed_bytes);
   void begin_speaking();
   void set_limits();
   void narrow_window_after_timeout(uint32_t newly_acknowledged);
@@ -180,7 +183,10 @@ class Connection {
   void say_goodbye();
   uint32_t seq_at(uint64_t offset) const { return handshake_.own_first + 1 + offset; }
   uint32_t ack_at(uint64_t offset) const { return handshake_.peer_first + 1 + offset; }
-  uint32_t released_ack() const { return ack_at(released_.received) + released_.input_ended; }
+  uint32_t released_ack() const {
+    return ack_at(released_.received + released_.urgent) + released_.input_ended;
+  }
+  uint32_t released_edge() const { return ack_at(released_.consumed + released_.urgent) + kWindow; }
   uint8_t own_scale() const { return handshake_.peer_scale ? kOwnScale : 0; }
   bool is_settled();
 
@@ -195,10 +201,12 @@ class Connection {
   uint8_t lines_ = 0;        // a bit for each that it is in
 
   ByteRun input_;  // from what is consumed to what the socket has given
+  UrgentBytes urgent_;
   uint64_t read_ = 0;
   uint64_t input_note_ = 0;
   Readiness readiness_ = Readiness::kEmpty;
   Time input_waits_since_ = Time::max();
+  uint64_t sent_when_heard_ = 0;  // the end of the peer's first segment, as an offset with urgent bytes
   bool wants_parking_ = false;
   bool awaits_resent_input_ = false;  // the first since a takeover
   Time narrow_until_ = Time::max();   // while the window is kept narrow

@@ -13,6 +13,7 @@ Change Connection::take_change(size_t& room) {
   commons_.parked_bytes += recorded_.received - recorded_.consumed;
   if (recorded_.received != before.received && input_waits_since_ != Time::max())
     input_waits_since_ = commons_.now;
+  recorded_.urgent = urgent_.count_until(recorded_.received);
 
   recorded_.status.input_ended = has_input_ended() && recorded_.received == input_.end();
   end_if_finished();
@@ -25,8 +26,11 @@ Change Connection::take_change(size_t& room) {
   if (recorded_.status != before.status) change.status = recorded_.status;
   if (recorded_.input_note != before.input_note) change.input_note = recorded_.input_note;
   if (recorded_.output_note != before.output_note) change.output_note = recorded_.output_note;
-  if (!before.exists || (before.status.phase <= Phase::kDialling && phase() != before.status.phase))
+  if (!before.exists || (before.status.phase <= Phase::kDialling && phase() != before.status.phase) ||
+      recorded_.urgent != before.urgent) {
     change.handshake = handshake_;
+    change.handshake->peer_first += recorded_.urgent;
+  }
   if (!before.exists && is_outbound(id_)) change.destination = destination_;
   return change;
 }
@@ -68,6 +72,7 @@ void Connection::end_if_finished() {
 Connection::Promise Connection::promise() const {
   return {.consumed = recorded_.consumed,
           .received = recorded_.received,
+          .urgent = recorded_.urgent,
           .phase = recorded_.status.phase,
           .input_ended = recorded_.status.input_ended,
           .is_closed = recorded_.status.ending == Ending::kClosed};

@@ -48,17 +48,19 @@ CCR_GATE_FUNCTION __u32 cookie_of(const struct CookieKey* key, const __u32* peer
   return sip_hash(key, peer, (__u32)peer_port << 16 | own_port) >> 33;
 }
 
-// That the machine with this MAC has a copy of the workload, and so may recall its clients' input (T7).
-CCR_GATE_FUNCTION __u32 recall_proof(const struct CookieKey* key, const __u8* mac, __u32 asker) {
-  __u32 words[4] = {};
-  __builtin_memcpy(words, mac, 6);
-  return sip_hash(key, words, asker);
+// That the asker has the cluster's secret, and so may recall the clients' input (T7). `macs` are the frame's
+// first twelve bytes. A keeper takes each of its challenges once.
+CCR_GATE_FUNCTION __u64 recall_proof(const struct CookieKey* key, const __u8* macs, __u32 asker,
+                                     __u32 challenge) {
+  __u32 words[4] = {0, 0, 0, asker};
+  __builtin_memcpy(words, macs, 12);
+  return sip_hash(key, words, challenge);
 }
 
 // Its number lies behind the SYN's, so it acknowledges nothing even if that is a late copy.
 CCR_GATE_FUNCTION struct Header challenge_of(__u32 cookie, __u32 syn_seq) {
   const __u32 number = is_after(cookie, syn_seq) ? cookie | 1U << 31 : cookie;
-  const struct Header header = {number, number, 0, 0, kAck};
+  const struct Header header = {number, number, 0, 0, kAck, 0, 0};
   return header;
 }
 

@@ -12,15 +12,17 @@ namespace ccr::protocol::tcp {
 #endif
 
 enum { kFin = 0x01, kSyn = 0x02, kRst = 0x04, kAck = 0x10, kUrg = 0x20 };
-enum { kLateCopy = kUrg };  // marks a recalled segment. A peer's own use of it only delays a takeover
-enum { kMaxSackWords = 9, kStallNs = 1000000000 };
-enum { kWindowBytes = 256 * 1024, kLongestKeptNs = 2000000000, kFarthestAck = 1 << 26 };
+enum { kMaxSackWords = 9, kUrgentSlots = 16, kStallNs = 1000000000 };
+enum { kWindowBytes = 256 * 1024, kLongestKeptNs = 2000000000, kOldestAck = 1 << 22 };
+enum Excess { kNoExcess, kExcessSeen, kExcessProbed };  // an ACK of more than the checkpoint has produced
 enum Verdict { kPass, kPassWithoutSack, kPassAndTell, kSwallow, kSwallowAndTell };
 
 struct Header {
   __u32 seq, ack, length;  // of the data
   __u16 window;
   __u8 flags;
+  __u8 is_late_copy;  // it was recalled (T7). That takes a reserved bit, which no TCP sets
+  __u32 urgent;       // its pointer
 };
 
 struct Gate {
@@ -33,17 +35,18 @@ struct Gate {
   __u8 is_open, is_finishing, is_inherited, own_scale, peer_scale;
 
   // The filter writes these, and the owner when it sends a segment itself.
-  __u8 is_heard, is_catching_up, is_finish_acked, peer_is_ahead;
+  __u8 is_heard, is_catching_up, is_finish_acked, peer_is_ahead, excess, has_had_urgent;
   __u32 kernel_ack, kernel_edge;  // what the socket last wanted to say
   __u32 kernel_unacked;           // its oldest unacknowledged number then
   __u32 sent_ack, sent_edge, sent_end;
   __u32 peer_seq;  // the end of the peer's first segment
   __u32 peer_ack;  // its highest, while the socket catches up
-  __u32 held_ack;
+  __u32 held_ack, excess_ack;
   __u64 held_since_ns;
   __u32 sack_words, sack[kMaxSackWords];  // the options that were taken from a segment, as on the wire
   __u32 is_muted;                         // the owner's: the socket takes input, and nothing leaves
-  __u32 padding;                          // to two cache lines
+  __u32 own_first;  // the owner's: our SYN's number, which tells this connection from others of its ports
+  __u32 urgent_marks[kUrgentSlots];  // the filter fills those that are 0, and the owner empties them
 };
 
 #define CCR_GATE_FUNCTION static inline __attribute__((always_inline, unused))
@@ -106,32 +109,84 @@ CCR_GATE_FUNCTION enum Verdict pass_leaving(struct Gate* gate, struct Header* he
   return ack == wanted ? kPass : kPassWithoutSack;  // its blocks would report the held bytes as lost
 }
 
+// Whether this connection's peer can have said that number lately. If not, it is a blind guess, or belongs to
+// an earlier connection of these ports.
+CCR_GATE_FUNCTION int fits_output(const struct Gate* gate, __u32 ack) {
+  const __u32 unacked = CCR_SHARED(gate->kernel_unacked);
+  const __u32 oldest = unacked - gate->own_first < kOldestAck ? gate->own_first : unacked - kOldestAck;
+  const int has_caught_up = gate->is_heard && !gate->is_catching_up;
+  const __u32 newest = has_caught_up ? CCR_SHARED(gate->sent_end) + 1 : gate->inherited_end;
+  return ack - oldest <= newest - oldest;
+}
+
 // For a segment that is no answer to this owner. The socket gets its data, and learns nothing of the peer.
 CCR_GATE_FUNCTION enum Verdict pass_only_data(const struct Gate* gate, struct Header* header) {
-  if (header->ack - gate->first_unacked + kFarthestAck > 2 * kFarthestAck) return kSwallow;  // a blind guess
+  if (!fits_output(gate, header->ack)) return kSwallow;
   header->ack = gate->first_unacked - 1;
   header->window = 1;
   return kPass;
+}
+
+CCR_GATE_FUNCTION __u32 urgent_mark_of(__u32 seq) { return seq << 1 | 1; }
+
+// The pointer leads just past that byte (RFC 6093), which is often in a later segment.
+CCR_GATE_FUNCTION int has_urgent_byte(const struct Header* header) {
+  return (header->flags & kUrg) != 0 && header->urgent - 1 < header->length;
+}
+
+// The owner learns of it before the socket has it. Returns whether the segment may pass.
+CCR_GATE_FUNCTION int mark_urgent_byte(struct Gate* gate, const struct Header* header) {
+  const __u32 seq = header->seq + header->urgent - 1;
+  const __u32 ack_limit = CCR_SHARED(gate->ack_limit);
+  if (is_after(ack_limit, seq)) return 1;
+  if (seq - ack_limit > kWindowBytes || !fits_output(gate, header->ack)) return 0;
+  CCR_SHARED(gate->has_had_urgent) = 1;
+  const __u32 mark = urgent_mark_of(seq);
+  for (int i = 0; i < kUrgentSlots; ++i) {
+    const __u32 former = __sync_val_compare_and_swap(&gate->urgent_marks[i], 0, mark);
+    if (former == 0 || former == mark) return 1;
+  }
+  return 0;
+}
+
+// T5. A peer is ahead only if it says the same again in answer to a probe, which the owner sends at this
+// word.
+CCR_GATE_FUNCTION enum Verdict note_excess(struct Gate* gate, const struct Header* header) {
+  if (!gate->is_inherited) return kSwallowAndTell;
+  if (gate->excess == kNoExcess || gate->excess_ack != header->ack) {
+    gate->excess_ack = header->ack;
+    CCR_SHARED(gate->excess) = kExcessSeen;
+  } else if (CCR_SHARED(gate->excess) == kExcessProbed && header->length == 0) {
+    gate->peer_is_ahead = 1;
+  }
+  return kSwallowAndTell;
+}
+
+// Whether pass_arriving may conclude something from it, so that its checksum must be tested first.
+CCR_GATE_FUNCTION int is_evidence(const struct Gate* gate, const struct Header* header) {
+  return !CCR_SHARED(gate->is_heard) || gate->is_catching_up || CCR_SHARED(gate->is_finishing) ||
+         has_urgent_byte(header);
 }
 
 // For a segment of the peer's. The socket drops one that acknowledges what it has not sent itself, which
 // is an earlier owner's output or our FIN. So that number is lowered.
 CCR_GATE_FUNCTION enum Verdict pass_arriving(struct Gate* gate, struct Header* header) {
   if (!CCR_SHARED(gate->is_open) || (header->flags & kSyn) != 0) return kSwallowAndTell;
-  const int is_late_copy = (header->flags & kLateCopy) != 0;
+  const int is_ack = (header->flags & (kAck | kRst)) == kAck;
+  if (is_ack && has_urgent_byte(header) && !mark_urgent_byte(gate, header)) return kSwallowAndTell;
+  const int is_late_copy = header->is_late_copy;
+  header->is_late_copy = 0;
   header->flags &= ~kUrg;  // every number must be a byte that is read
-  if ((header->flags & (kAck | kRst)) != kAck) return kPass;
+  if (!is_ack) return kPass;
   if (CCR_SHARED(gate->is_muted)) return pass_only_data(gate, header);
+  if (is_late_copy && !fits_output(gate, header->ack)) return kSwallow;
   const __u32 ack = header->ack;
   const __u32 sent = CCR_SHARED(gate->sent_end);
   const int acks_finish = CCR_SHARED(gate->is_finishing) && ack == gate->finish_at + 1;
   enum Verdict verdict = kPass;
   if (!gate->is_heard) {
     if (gate->peer_is_ahead) return kSwallow;
-    if (is_after(ack, gate->inherited_end)) {
-      gate->peer_is_ahead = gate->is_inherited;
-      return kSwallowAndTell;
-    }
+    if (is_after(ack, gate->inherited_end)) return note_excess(gate, header);
     if (is_late_copy) return pass_only_data(gate, header);
     if (is_after(gate->first_unacked, ack)) return kSwallow;
     gate->peer_seq = end_of(header);
@@ -154,13 +209,14 @@ CCR_GATE_FUNCTION enum Verdict pass_arriving(struct Gate* gate, struct Header* h
 
 // T7. Of a segment of the peer's: whether a successor might lack it.
 CCR_GATE_FUNCTION int is_worth_keeping(const struct Gate* gate, const struct Header* header) {
-  return (header->flags & (kSyn | kAck | kRst | kLateCopy)) == kAck && end_of(header) != header->seq &&
-         end_of(header) - CCR_SHARED(gate->ack_limit) - 1 <= kWindowBytes;
+  return (header->flags & (kSyn | kAck | kRst)) == kAck && !header->is_late_copy &&
+         end_of(header) != header->seq && end_of(header) - CCR_SHARED(gate->ack_limit) - 1 <= kWindowBytes;
 }
 
 // Likewise for one that has no gate. Data counts only while sockets are yet to be made.
 CCR_GATE_FUNCTION int is_stray_worth_keeping(const struct Header* header, int keeps_data) {
-  const __u8 flags = header->flags & (kSyn | kAck | kRst | kLateCopy);
+  if (header->is_late_copy) return 0;
+  const __u8 flags = header->flags & (kSyn | kAck | kRst);
   if (flags == kSyn) return header->length == 0;
   return keeps_data && flags == kAck && end_of(header) != header->seq;
 }

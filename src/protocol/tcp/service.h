@@ -43,6 +43,8 @@ class Service {
   std::vector<Connection*> inherited();
   // Resets the peers of another history, as after a forced recovery. Idle ones would not find out otherwise.
   void reset_peers_of(const Table& former);
+  // No less than the output that is yet to be repeated for any one connection. Call it before `listen`.
+  void set_unconfirmed_bytes(uint64_t bytes) { unconfirmed_bytes_ = bytes; }
   void listen(Time now);  // it takes input, and says nothing
   void start(Time now);
   // The inherited ones whose peers have yet to answer, or to resend what they have sent. The others show
@@ -102,6 +104,7 @@ class Service {
 
   Connection& add(ConnectionId id, const ConnectionRecord& record, bool is_inherited);
   void give_tuple(Connection& connection);
+  uint32_t draw_first_number(const Tuple& tuple);
   void on_syn(const Segment& syn);
   void act_on_release(Connection& connection);
   void send_reset(const Segment& reset);
@@ -125,6 +128,7 @@ class Service {
   std::vector<uint16_t> ports_;
   size_t most_connections_ = kMaxConnections;
   uint64_t most_stored_bytes_ = kGiB;
+  uint64_t unconfirmed_bytes_ = 0;
   bool is_listening_ = false;
   bool is_started_ = false;
   std::deque<Commit> commits_;
