@@ -73,6 +73,7 @@ TEST_P(Proofs, AnAddressFollowsItsDevice) {
   const net::SocketAddress to = socket_address(network_->address(101).ip, tcp::kEchoPort);
   std::array sockets{std::move(socket),
                      network_->inside(Network::kClients, [this] { return open_socket(); })};
+  network_->enter(Network::kSecondHost);
   for (Fd& one : sockets) {
     ASSERT_TRUE(::connect(one.get(), to.get(), to.size) == 0 || errno == EINPROGRESS);
     peers_.emplace_back(loop_, std::move(one), Peer::Habits(), peers_.size());

@@ -1,14 +1,29 @@
 """One bit of the acknowledgement number flips in a tenth of the clients' packets, which spoils their
 checksums. Then a switchover. The control drops them."""
+import ctypes
+import fcntl
+import socket
+import struct
 import time
 
 from lab import Kv, main, say, sh
 from network_lib import V4, add_card, bare_machine, on, run, site, try_create
 
 
+SIOCETHTOOL, ETHTOOL_STXCSUM = 0x8946, 0x17
+
+
+def make_real_checksums(device):
+    off = ctypes.create_string_buffer(struct.pack("II", ETHTOOL_STXCSUM, 0))
+    with socket.socket() as any_socket:
+        fcntl.ioctl(any_socket, SIOCETHTOOL, struct.pack("16sP16x", device.encode(), ctypes.addressof(off)))
+
+
 def scenario(lab, trigger):
     site(lab)
-    bare_machine(lab, "client"), add_card(lab, "client", 77), run(lab, "client", "ethtool -K cli tx off")
+    bare_machine(lab, "client"), add_card(lab, "client", 77)
+    with on(lab, "client"):
+        make_real_checksums("cli")
     assert try_create(lab)[0] == 0
     with on(lab, "client"):
         clients = [Kv(ip=V4) for _ in range(200)]
