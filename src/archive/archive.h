@@ -29,6 +29,9 @@ class Archive {
     return open(url_, key_, IfAbsent::kFail, {});
   }  // for cleaning up
 
+  // An archive of its own, with the log that was out of reach as that run began. It is often empty.
+  Archive stretch_before(Number run) const;
+
   const std::string& url() const { return url_; }
   ObjectStore& store() const { return *store_; }
   Result<> check_conditional_writes() const;  // as the first append does

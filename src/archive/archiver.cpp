@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "archive/contacts.h"
+#include "archive/remote_witnesses.h"
 #include "base/hash.h"
 #include "base/stop.h"
 #include "base/thread.h"
@@ -62,13 +63,14 @@ Result<> Archiver::run(const std::stop_token& stop) {
   return ship(stop);
 }
 
-Result<Shipper::Step> Archiver::ship_once(Shipper& shipper, Time now) {
+Result<Shipper::Step> Archiver::ship_once(Shipper& shipper, Sources& sources, Time now) {
   CCR_TRY(shipper.refresh(now));
   const Progress known = progress();
   const LogHeader& last = shipper.last();
   if (last.number < known.last.number) return fail("{} has lost its newest objects", archive_.url());
   if (last.owner == spec_.id && last.workload != spec_.id && CCR_TRY(may_be_undone(site_, known)))
     return Shipper::Step{.wants_record = true};
+  sources.set_based(known.based(last));
   const Shipper::Step step = CCR_TRY(shipper.step(known.record, now, known.whole_until));
   if (last.owner == spec_.id && contacts_in(known.record) != stored_contacts_) {
     CCR_TRY(store_contacts(archive_, known.record));
@@ -76,14 +78,15 @@ Result<Shipper::Step> Archiver::ship_once(Shipper& shipper, Time now) {
   }
   if (last.number == known.last.number) return step;
   if (last.run == last.number && last.number > 1 && last.cause == RunCause::kGap)
-    spdlog::warn("{}: its archive has a gap, since no witness had kept the log", spec_.name);
+    spdlog::warn("{}: its archive has a gap, since no witness in reach had kept the log", spec_.name);
   if (step.standing == Standing::kReplaced && last.claims != known.last.claims)
     spdlog::warn("{}: another site has claimed {}", spec_.name, archive_.url());
   return step;
 }
 
 Result<> Archiver::ship(const std::stop_token& stop) {
-  Sources sources(site_, archive_.url());
+  RemoteWitnesses witnesses(site_, archive_.url());
+  Sources sources(witnesses, archive_.url());
   Shipper shipper(archive_, sources, options_.passes_marks);
   const Time phase{
       Duration(random_id() % kObjectInterval.count())};  // so that a rack's reads do not come together
@@ -92,7 +95,7 @@ Result<> Archiver::ship(const std::stop_token& stop) {
     const bool is_last = !sleep_unless_stopped(next - Clock::now(), stop);
     if (is_last) std::this_thread::sleep_for(kMarkDelay);
     const Time began = Clock::now();
-    const Result<Shipper::Step> step = ship_once(shipper, began);
+    const Result<Shipper::Step> step = ship_once(shipper, sources, began);
     progress_.update([&](Progress& progress) {
       progress.age_us = shipper.age_us(began);
       progress.on_step(shipper.last(), step, began);
@@ -205,7 +208,8 @@ void Archiver::tell_replicas(std::map<protocol::CopyId, Feed>& feeds) {
     if (member.role == protocol::Role::kStandby) std::ignore = feed.report(progress().state(Clock::now()));
     if (member.role != protocol::Role::kWitness) continue;
     const bool has_place = known.last.workload == spec_.id && known.last.generation == generation_of(record);
-    const Result<WitnessState> state = has_place ? feed.keep_log(known.last.after.index) : feed.state();
+    const Result<WitnessState> state =
+        has_place ? feed.keep_log({known.last.after.index, known.based(known.last)}) : feed.state();
     if (state && record.has_replica(member.id))
       witnesses.insert(member.host == record.primary.host ? witnesses.end() : witnesses.begin(),
                        {member, *state});

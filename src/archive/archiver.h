@@ -28,7 +28,7 @@ class Archiver {
 
  private:
   Result<> ship(const std::stop_token& stop);
-  Result<Shipper::Step> ship_once(Shipper& shipper, Time now);
+  Result<Shipper::Step> ship_once(Shipper& shipper, Sources& sources, Time now);
   Result<> give_way();
   void keep_primary_told(const std::stop_token& stop);
   void watch(const std::stop_token& stop);

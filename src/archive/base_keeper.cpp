@@ -4,8 +4,9 @@
 
 #include <semaphore>
 
+#include "archive/base_writer.h"
 #include "archive/pruning.h"
-#include "backup/links.h"
+#include "archive/remote_witnesses.h"
 #include "base/stop.h"
 #include "base/units.h"
 
@@ -54,11 +55,14 @@ void BaseKeeper::keep_auditing(const std::stop_token& stop) {
 
 // Pruning comes first, since a base may need the room.
 void BaseKeeper::keep_bases(const std::stop_token& stop) {
+  RemoteWitnesses witnesses(site_, archive_.url(), stop);
+  Mender mender(archive_, witnesses);
   for (Time next_base{}; sleep_unless_stopped(kPollInterval, stop);) {
     prune_if_due();
+    mend_if_due(mender, stop);
     const Time began = Clock::now();
     if (began < next_base) continue;
-    const Result<> outcome = take_base_if_due(stop);
+    const Result<> outcome = take_base_if_due(witnesses, stop);
     if (!outcome)
       next_base = Clock::now() +
                   std::clamp(kRestPerFailedWork * (Clock::now() - began), kRetryInterval, kLongestRest);
@@ -76,12 +80,32 @@ void BaseKeeper::prune_if_due() {
       prune(archive_, known.witnesses.front().state.now - keep_us, known.age_us - keep_us);
   progress_.note_problem(&Progress::pruning_problem, has_more.map([](bool) {}));
   if (has_more == true) return;
+  if (!known.survey.holes.empty()) next_mending_ = {};  // they may have gone
   next_pruning_ = Clock::now() + std::min(*keep_ / 4, kLongestPruningInterval);
   if (!has_more && has_more.error().code != EAGAIN)
     next_pruning_ += kRestPerFailedPruning * (Clock::now() - began);
 }
 
-Result<> BaseKeeper::take_base_if_due(const std::stop_token& stop) {
+void BaseKeeper::mend_if_due(Mender& mender, const std::stop_token& stop) {
+  const Progress known = progress_.get();
+  const bool has_news = known.survey.era != known.last.era && known.hole_problem.empty();
+  if (!known.is_own() || (!has_news && Clock::now() < next_mending_)) return;
+  const Result<Mender::Outcome> outcome = mender.step(known.record, known.last);
+  if (stop.stop_requested()) return;
+  next_mending_ = outcome && outcome->survey.is_settled() ? Time::max() : Clock::now() + kRetryInterval;
+  if (!outcome) return progress_.note_problem(&Progress::hole_problem, tl::unexpected(outcome.error()));
+  for (const Hole& hole : outcome->given_up) {
+    spdlog::warn("{}: its archive has a gap for good, from {} to {}, since no witness has kept all of that",
+                 known.record.spec.name, format_timestamp(hole.from), format_timestamp(hole.to));
+  }
+  progress_.update([&](Progress& progress) { progress.on_survey(*outcome); });
+  progress_.note_problem(&Progress::hole_problem, outcome->is_done.map_error([](const Error& error) {
+    return Error{"it looks for log or an image that no witness of the record has: " + error.message +
+                 "; if that is lost for good, run `ccr archive --accept-gap`"};
+  }));
+}
+
+Result<> BaseKeeper::take_base_if_due(Witnesses& witnesses, const std::stop_token& stop) {
   const auto plan = [&](const Progress& known) -> std::optional<BasePlan> {
     if (!known.is_own() || !known.log_problem.empty()) return std::nullopt;
     if (known.last.moment.era != known.last.era) return std::nullopt;  // no audit would find that base yet
@@ -93,10 +117,11 @@ Result<> BaseKeeper::take_base_if_due(const std::stop_token& stop) {
     std::optional<BasePlan> due = plan(known);
     if (!due) return {};
     due->as_stored &= !log_lacks_image_;
-    const Result<Base> taken = take_base(*due, known, stop);
+    const Result<Base> taken = take_base(witnesses, *due, known, stop);
     log_lacks_image_ = !taken && taken.error().code == ERANGE;
     if (!taken) return fail("cannot take a base from {}: {}", due->witness.host, taken.error().message);
     spdlog::info("{}: stored a base of {}", known.record.spec.name, format_size(taken->manifest.bytes));
+    if (due->is_first) next_mending_ = {};
     CCR_TRY(audit());
     const Progress after = progress_.get();
     if (after.damage) return tl::unexpected(*after.damage);
@@ -110,7 +135,7 @@ Result<> BaseKeeper::take_base_if_due(const std::stop_token& stop) {
   return outcome;
 }
 
-Result<Base> BaseKeeper::take_base(const BasePlan& plan, const Progress& begun,
+Result<Base> BaseKeeper::take_base(Witnesses& witnesses, const BasePlan& plan, const Progress& begun,
                                    const std::stop_token& stop) const {
   Feed primary(site_.security, begun.record.primary, archive_.url());
   if (!plan.is_first) CCR_TRY(primary.peers());  // fail early
@@ -119,28 +144,26 @@ Result<Base> BaseKeeper::take_base(const BasePlan& plan, const Progress& begun,
     if (const Result<protocol::Mark> closed = primary.close_epoch())
       CCR_TRY(await_entry(begun.last, closed->index, stop));
   }
-  net::BlockingLink link = CCR_TRY(backup::dial(site_.security, plan.witness.address, backup::kTakePurpose));
-  const std::stop_callback hang_up(stop, link.canceller());
-  CCR_TRY(link.send_json({{"copy", plan.witness.id}, {"floor", 0}, {"as_stored", plan.as_stored}}));
-  backup::FileReader reader(backup::receive_file(link));
-  const backup::Head head = CCR_TRY(reader.read_head());
-  const backup::Description& description = head.description;
-  // A workload that is down must get its first base all the same.
-  const Progress now = progress_.get();
-  Result<Peers> peers = Feed(site_.security, now.record.primary, archive_.url()).peers();
-  if (!peers && !plan.is_first) return tl::unexpected(peers.error());
+  Base taken;
+  const auto store = [&](backup::FileReader& image) -> Result<> {
+    const backup::Head head = CCR_TRY(image.read_head());
+    const backup::Description& description = head.description;
+    // A workload that is down must get its first base all the same.
+    const Progress now = progress_.get();
+    Result<Peers> peers = Feed(site_.security, now.record.primary, archive_.url()).peers();
+    if (!peers && !plan.is_first) return tl::unexpected(peers.error());
 
-  LogHeader last = begun.last;
-  last.age_us = now.age_us;
-  BaseWriter base(archive_, last, (description.unix_ms + 1) * 1000);
-  backup::FileWriter writer(std::bind_front(&BaseWriter::write, &base));
-  CCR_TRY(writer.write_head(head));
-  while (const std::optional<backup::Block> block = CCR_TRY(reader.next_block()))
-    CCR_TRY(writer.write_block(block->number, block->encoded));
-  CCR_TRY(writer.finish());
-  const Number end =
-      CCR_TRY(await_entry(last, std::max(description.position.index, description.exact_from), stop));
-  return base.commit(description, std::move(peers).value_or(Peers()), end);
+    LogHeader last = begun.last;
+    last.age_us = now.age_us;
+    BaseWriter base(archive_, last, (description.unix_ms + 1) * 1000);
+    CCR_TRY(base.copy(head, image));
+    const Number end =
+        CCR_TRY(await_entry(last, std::max(description.position.index, description.exact_from), stop));
+    taken = CCR_TRY(base.commit(description, std::move(peers).value_or(Peers()), end));
+    return {};
+  };
+  CCR_TRY(witnesses.read_image(plan.witness, plan.as_stored, store));
+  return taken;
 }
 
 // Returns the log's last object, once that run has the entry or has ended. Other workloads wait for this

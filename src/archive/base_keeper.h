@@ -1,5 +1,5 @@
-// Sees to it that an archive's last moment can be restored: it checks the store, takes bases, and prunes. The
-// calls block.
+// Sees to it that an archive's moments can be restored: it checks the store, takes bases, has holes mended,
+// and prunes. The calls block.
 #pragma once
 
 #include "archive/progress.h"
@@ -22,8 +22,10 @@ class BaseKeeper {
 
  private:
   void prune_if_due();
-  Result<> take_base_if_due(const std::stop_token& stop);
-  Result<Base> take_base(const BasePlan& plan, const Progress& begun, const std::stop_token& stop) const;
+  void mend_if_due(Mender& mender, const std::stop_token& stop);
+  Result<> take_base_if_due(Witnesses& witnesses, const std::stop_token& stop);
+  Result<Base> take_base(Witnesses& witnesses, const BasePlan& plan, const Progress& begun,
+                         const std::stop_token& stop) const;
   Result<Number> await_entry(const LogHeader& begun, protocol::Index index,
                              const std::stop_token& stop) const;
 
@@ -32,6 +34,7 @@ class BaseKeeper {
   SharedProgress& progress_;
   const std::optional<Duration> keep_;
   Time next_pruning_{};
+  Time next_mending_{};
   bool log_lacks_image_ = false;  // the last that a witness sent
 
   std::mutex audit_mutex_;

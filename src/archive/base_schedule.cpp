@@ -19,8 +19,14 @@ std::optional<BasePlan> plan_base(const LogHeader& last, const std::optional<Bas
       *std::ranges::max_element(witnesses, {}, [](const Witness& one) { return one.state.checkpoint.index; });
   const protocol::Index merged = best.state.checkpoint.index;
   if (is_damaged) return BasePlan{best.member, false};
-  if (!newest || newest->manifest.era != last.era)
-    return BasePlan{best.member, merged >= last.run_start, true};
+  if (!newest || newest->manifest.era != last.era) {
+    // The oldest image serves the most moments, unless it is from before the run.
+    const auto age = [&](const Witness& one) {
+      return std::pair(one.state.checkpoint.index < last.run_start, one.state.checkpoint.index);
+    };
+    const Witness& oldest = *std::ranges::min_element(witnesses, {}, age);
+    return BasePlan{oldest.member, !age(oldest).first, true};
+  }
 
   const auto& [id, manifest] = *newest;
   const bool has_grown = last.log_bytes >= manifest.log_bytes + kLogPerBaseByte * manifest.bytes;

@@ -24,6 +24,14 @@ Result<> BaseWriter::write(ByteView bytes) {
   return part_.size() >= kPartSize ? start_upload() : Result<>();
 }
 
+Result<> BaseWriter::copy(const backup::Head& head, backup::FileReader& blocks) {
+  backup::FileWriter writer(std::bind_front(&BaseWriter::write, this));
+  CCR_TRY(writer.write_head(head));
+  while (const std::optional<backup::Block> block = CCR_TRY(blocks.next_block()))
+    CCR_TRY(writer.write_block(block->number, block->encoded));
+  return writer.finish();
+}
+
 Result<> BaseWriter::start_upload() {
   return parts_.add([part = std::exchange(part_, {})]() mutable { return std::move(part); });
 }
@@ -55,6 +63,7 @@ Result<Base> BaseWriter::commit(const backup::Description& description, Peers pe
   Manifest& manifest = base_.manifest;
   manifest.first_object = first.digest;
   manifest.usable_from = std::max(description.position.index, description.exact_from);
+  manifest.stands_at = description.position.index;
   manifest.log_bytes = first.header.log_bytes;
   manifest.peers = std::move(peers);
   parts_.set_kept(true);

@@ -11,7 +11,8 @@ class BaseWriter {
   // `last` is the log's end as the base is begun, and of the base's era.
   BaseWriter(Archive archive, LogHeader last, UnixMicros now);
 
-  Result<> write(ByteView bytes);  // the backup's next
+  Result<> write(ByteView bytes);                                       // the backup's next
+  Result<> copy(const backup::Head& head, backup::FileReader& blocks);  // or all of it
 
   // Once the log, which now ends at object `last`, has reached the description's position. Fails with ERANGE
   // if the log does not go through that.

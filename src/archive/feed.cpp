@@ -13,7 +13,8 @@ constexpr size_t kMaxTransferSize = 32 * kMiB;
 
 }  // namespace
 
-CCR_JSON_FIELDS(ArchiverState, lag_us, conversion, problem, is_broken, claims, is_replaced, generation, end)
+CCR_JSON_FIELDS(ArchiverState, lag_us, conversion, problem, is_broken, claims, is_replaced, generation, end,
+                lacks)
 CCR_JSON_FIELDS(Coverage, generation, released, archived)
 CCR_JSON_FIELDS(PrimaryState, released, generation, now, has_served)
 CCR_JSON_FIELDS(WitnessState, checkpoint, has_merged_traffic, released, conversion, generation, version,
@@ -55,13 +56,13 @@ Result<T> Feed::ask(Json request) {
 
 Result<WitnessState> Feed::state() { return ask<WitnessState>({{"ask", "state"}}); }
 
-Result<WitnessState> Feed::keep_log(protocol::Index stored) {
-  return ask<WitnessState>({{"ask", "state"}, {"keep", stored}});
+Result<WitnessState> Feed::keep_log(const Stored& stored) {
+  return ask<WitnessState>({{"ask", "state"}, {"keep", stored.through}, {"based", stored.based}});
 }
 
-Result<Batch> Feed::read_log(const protocol::Position& after, protocol::Index stored,
+Result<Batch> Feed::read_log(const protocol::Position& after, const Stored& stored,
                              std::optional<protocol::Index> through) {
-  Json request{{"ask", "log"}, {"keep", stored}, {"after", after}};
+  Json request{{"ask", "log"}, {"keep", stored.through}, {"based", stored.based}, {"after", after}};
   if (through) request["through"] = *through;
   Batch batch;
   batch.witness = CCR_TRY(ask<WitnessState>(std::move(request)));

@@ -27,7 +27,14 @@ struct WitnessState {
   bool was_recorded = false;  // as an archiver has told this host
   UnixMicros now = 0;
   bool can_continue = true;  // from the position that it was asked for
-  bool is_pressed = false;   // it cannot continue, nor keep its own log for the archive much longer
+  bool is_pressed = false;   // nor keep its own log much longer; only an archiver of 0.6.0 reads this
+};
+
+// How far an archive is. A witness keeps the log after that.
+struct Stored {
+  protocol::Index through = 0;
+  // One of any other conversion keeps its image as it is too, since an era's first base may need that.
+  std::optional<uint64_t> based{};
 };
 
 struct PrimaryState {
@@ -46,7 +53,8 @@ struct ArchiverState {
   uint64_t claims = 0;       // as in the log's last object
   bool is_replaced = false;  // by the last of those
   protocol::GenerationId generation = 0;
-  protocol::Index end = 0;  // the log's last entry, in that generation
+  protocol::Index end = 0;           // in that generation, it needs nothing of any witness up to this entry
+  std::optional<std::string> lacks;  // the moments that it cannot restore
 };
 
 // What a primary's host knows, whether or not it holds replies.
@@ -59,6 +67,7 @@ struct Coverage {
 struct Batch {
   WitnessState witness;
   std::vector<protocol::Entry> entries;
+  std::optional<protocol::Position> before{};  // if they are of the past, as a prelude is
 };
 
 // What led up to a witness's first checkpoint, as far back as its primary's host has kept that.
@@ -75,11 +84,11 @@ class Feed {
 
   const protocol::Member& member() const { return member_; }
 
-  // Of a witness. The last two also have it keep the log after entry `stored`, and say that it was recorded.
+  // Of a witness. The last two also have it keep what the archive lacks, and say that it was recorded.
   Result<WitnessState> state();
-  Result<WitnessState> keep_log(protocol::Index stored);
+  Result<WitnessState> keep_log(const Stored& stored);
   // Only released entries, unless `through` is given. The caller must then know that entry's checksum.
-  Result<Batch> read_log(const protocol::Position& after, protocol::Index stored,
+  Result<Batch> read_log(const protocol::Position& after, const Stored& stored,
                          std::optional<protocol::Index> through = {});
 
   // Of a primary.

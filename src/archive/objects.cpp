@@ -19,8 +19,10 @@ CCR_JSON_FIELDS(Settings, conversion, cpu_features, fixed_epoch_ns, hang_limit_n
 CCR_JSON_FIELDS(LogHeader, number, previous, owner, former_owners, claims, is_handed_over, workload,
                 generation, run, run_start, cause, repeats, era, conversion, before, after, log_bytes, moment,
                 pieces, nonce, whole_until, setbacks, age_us, settings, settings_version, halted_at,
-                halted_progress, is_forced, is_gap_silent, halted_for, is_disputed, diverged_at)
-CCR_JSON_FIELDS(Manifest, era, first_object, usable_from, parts, bytes, log_bytes, taken_at, age_us, peers)
+                halted_progress, is_forced, is_gap_silent, halted_for, is_disputed, diverged_at, may_mend,
+                publishes)
+CCR_JSON_FIELDS(Manifest, era, first_object, usable_from, parts, bytes, log_bytes, taken_at, age_us, peers,
+                stands_at)
 
 namespace {
 
@@ -56,6 +58,7 @@ void Settings::apply_to(protocol::Spec& spec) const {
 
 void LogHeader::take_settings(const protocol::Record& record) {
   const protocol::Spec& spec = record.spec;
+  publishes |= !spec.publications.empty();
   const Settings now{spec.conversion,    spec.cpu_features,        spec.fixed_epoch_ns,
                      spec.hang_limit_ns, spec.client_buffer_bytes, spec.destinations};
   if (settings == now || spec.conversion != conversion || record.version <= settings_version) return;
@@ -179,6 +182,8 @@ std::optional<Number> parse_log_name(const std::string& name) {
 }
 
 std::string copy_name(Number claim) { return kClaimsFolder + "/" + log_name(claim); }
+
+std::string stretch_name(Number run) { return fmt::format("{}/{:012}", kStretchesFolder, run); }
 
 std::string piece_name(Number number, uint64_t nonce, size_t piece) {
   return fmt::format("{}/{:09}/{:03}-{:016x}-{:02}", kPiecesFolder, number / kObjectsPerFolder,

@@ -65,9 +65,10 @@ struct LogHeader {
   protocol::WorkloadId workload = 0;  // whose run this is
   protocol::GenerationId generation = 0;
   Number run = 0;
-  protocol::Index run_start = 0;  // the entry that its first follows
+  protocol::Index run_start = 0;  // at which the image of its first witness stood
   RunCause cause = RunCause::kStart;
   bool is_gap_silent = false;  // no client sent or got anything in it
+  bool may_mend = false;       // what the run or era lacks at its start is sought until it has a verdict
   protocol::Mark repeats;      // the end of the workload's last run, which this one may overlap
   Number era = 0;
   uint64_t conversion = 0;
@@ -83,6 +84,7 @@ struct LogHeader {
   int64_t age_us = 0;             // for how long archivers have run, by clocks that never step
   std::optional<Settings> settings;
   uint64_t settings_version = 0;  // of their record
+  bool publishes = false;         // or has done so; datagrams are in no entry
 
   // Entries that are too many for one upload are in objects of their own, which are written before this.
   std::vector<Digest> pieces;
@@ -124,10 +126,11 @@ struct Manifest {
   protocol::Index usable_from = 0;
   std::vector<Digest> parts;
   uint64_t bytes = 0;
-  uint64_t log_bytes = 0;        // as in its first object
-  protocol::Index taken_at = 0;  // the log's end then
-  int64_t age_us = 0;            // the log's, then
-  Peers peers;                   // of the connections that were open then
+  uint64_t log_bytes = 0;                      // as in its first object
+  protocol::Index taken_at = 0;                // the log's end then
+  int64_t age_us = 0;                          // the log's, then
+  Peers peers;                                 // of the connections that were open then
+  std::optional<protocol::Index> stands_at{};  // its image; not from 0.6.0 or earlier
 };
 
 struct Base {
@@ -151,10 +154,12 @@ inline const std::string kBasesFolder = "bases";
 inline const std::string kPartsFolder = "parts";
 inline const std::string kPiecesFolder = "pieces";
 inline const std::string kClaimsFolder = "claims";
+inline const std::string kStretchesFolder = "stretches";
 
 std::string log_name(Number number);
 std::optional<Number> parse_log_name(const std::string& name);
-std::string copy_name(Number claim);  // each is stored twice
+std::string copy_name(Number claim);   // each is stored twice
+std::string stretch_name(Number run);  // the folder with what is missing before that run
 std::string piece_name(Number number, uint64_t nonce, size_t piece);
 std::string manifest_name(const BaseId& base);
 std::optional<BaseId> parse_manifest_name(const std::string& name);

@@ -17,10 +17,13 @@ void Progress::on_step(const LogHeader& end, const Result<Shipper::Step>& step, 
   if (is_gone_ || end.number < last.number) {
     safe_until.reset();
     whole_until = 0;
+    survey = {};
+    based_era_ = 0;
   }
   wants_record |= !step || step->wants_record || end.workload != last.workload;
   last = end;
   ++steps;
+  if (is_whole()) whole_through_ = {last.generation, last.after.index};
   if (!step || !is_own()) return;
   for (; !awaited_.empty(); awaited_.pop_front()) {
     const auto& [asked, primary] = awaited_.front();
@@ -29,7 +32,7 @@ void Progress::on_step(const LogHeader& end, const Result<Shipper::Step>& step, 
         (step->has_more && primary.released.term != last.after.term))
       break;
     whole_until = primary.now;
-    if (is_restorable() && audit_problem.empty()) safe_until = asked;
+    if (is_restorable() && is_whole() && audit_problem.empty()) safe_until = asked;
   }
 }
 
@@ -46,13 +49,27 @@ void Progress::on_audit(const LogHeader& checked, const Audit::Finding& finding)
   if (damage) safe_until.reset();
 }
 
+void Progress::on_survey(const Mender::Outcome& outcome) {
+  survey = outcome.survey;
+  if (outcome.frees_images) based_era_ = survey.era;
+}
+
+// Up to an era's first moment a merge costs nothing, and a witness on a short disk may need one to get there.
+std::optional<uint64_t> Progress::based(const LogHeader& end) const {
+  if (end.workload != record.spec.id || end.generation != generation_of(record)) return std::nullopt;
+  const bool is_before_first_moment =
+      record.spec.conversion == end.conversion ? end.moment.era != end.era : record.term > end.after.term;
+  if (is_before_first_moment) return record.spec.conversion;
+  return based_era_ == end.era ? std::optional(end.conversion) : std::nullopt;
+}
+
 bool Progress::is_restorable() const {
   return base && !damage && last.workload == record.spec.id && base->manifest.era == last.era &&
          last.moment.era == last.era;
 }
 
 std::string Progress::obstacle() const {
-  for (const std::string& problem : {log_problem, audit_problem, base_problem}) {
+  for (const std::string& problem : {log_problem, audit_problem, base_problem, hole_problem}) {
     if (!problem.empty()) return problem;
   }
   return primary_problem;
@@ -62,7 +79,8 @@ std::string Progress::problem() const {
   if (std::string failure = obstacle(); !failure.empty()) return failure;
   if (damage) return damage->message + ", so it needs a new base";
   if (is_own() && !was_audited_) return "it is being checked";
-  return is_restorable() ? pruning_problem : "it has no base yet";
+  if (!is_restorable()) return "it has no base yet";
+  return is_whole() ? pruning_problem : "it is being checked";
 }
 
 // One that cannot see the store vouches for nothing, and leaves that to a twin that can.
@@ -75,7 +93,8 @@ ArchiverState Progress::state(Time now) const {
   if (last.workload != record.spec.id) return state;
   state.conversion = last.conversion;
   state.generation = last.generation;
-  state.end = last.after.index;
+  if (whole_through_.first == last.generation) state.end = whole_through_.second;
+  if (survey.era != 0) state.lacks = survey.describe_holes();
   return state;
 }
 

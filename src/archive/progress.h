@@ -6,6 +6,7 @@
 
 #include "archive/audit.h"
 #include "archive/base_schedule.h"
+#include "archive/mender.h"
 #include "archive/shipper.h"
 
 namespace ccr::archive {
@@ -19,10 +20,13 @@ class Progress {
   void on_primary(const PrimaryState& state, Time asked);
   void on_step(const LogHeader& end, const Result<Shipper::Step>& step, Time began);
   void on_audit(const LogHeader& checked, const Audit::Finding& finding);
+  void on_survey(const Mender::Outcome& outcome);
 
   bool is_own() const { return last.workload == record.spec.id && last.owner == record.spec.id; }
-  bool is_restorable() const;
-  std::string obstacle() const;  // empty unless something fails
+  bool is_restorable() const;                                                      // its last moment
+  bool is_whole() const { return survey.era == last.era && survey.is_settled(); }  // or as whole as it can be
+  std::optional<uint64_t> based(const LogHeader& end) const;  // as in Stored, if the log ends there
+  std::string obstacle() const;                               // empty unless something fails
   ArchiverState state(Time now) const;
 
   protocol::Record record;
@@ -34,10 +38,12 @@ class Progress {
   std::optional<Time> safe_until;  // all that was released before can be restored
   std::optional<Base> base;        // of the last moment, without its lists
   std::optional<Error> damage;     // to what that moment needs
+  Survey survey;
   std::string log_problem;
   std::string primary_problem;
   std::string audit_problem;
   std::string base_problem;
+  std::string hole_problem;
   std::string pruning_problem;
   bool wants_record = false;
   uint64_t steps = 0;
@@ -46,6 +52,8 @@ class Progress {
   std::string problem() const;
 
   std::deque<std::pair<Time, PrimaryState>> awaited_;  // which the log has yet to reach
+  Number based_era_ = 0;                               // it needs no image of the record's witnesses
+  std::pair<protocol::GenerationId, protocol::Index> whole_through_;
   bool was_audited_ = false;
   bool is_gone_ = false;
 };

@@ -49,6 +49,18 @@ Result<std::span<const BaseId>> taken_by(const Archive& archive, std::span<const
   return bases.first(count);
 }
 
+// Those before the runs that begin before that object.
+Result<bool> remove_stretches(ObjectStore& store, Number first_object) {
+  std::vector<std::string> names;
+  CCR_TRY(store.list(kStretchesFolder, "", [&](const Listed& object) {
+    if (object.name >= stretch_name(first_object)) return false;
+    names.push_back(object.name);
+    return names.size() < kRemovalsPerCall;
+  }));
+  for (const std::string& name : names) CCR_TRY(store.remove(name));
+  return !names.empty();
+}
+
 }  // namespace
 
 Result<bool> prune(const Archive& archive, UnixMicros oldest, int64_t oldest_age_us) {
@@ -71,7 +83,8 @@ Result<bool> prune(const Archive& archive, UnixMicros oldest, int64_t oldest_age
   const bool had_log = CCR_TRY(remove_before(archive.store(), kLogFolder, log_name(first_object)));
   const bool had_pieces =
       CCR_TRY(remove_before(archive.store(), kPiecesFolder, piece_name(first_object, 0, 0)));
-  return had_parts || had_log || had_pieces;
+  const bool had_stretches = CCR_TRY(remove_stretches(archive.store(), first_object));
+  return had_parts || had_log || had_pieces || had_stretches;
 }
 
 }  // namespace ccr::archive

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "archive/holes.h"
 #include "archive/log_reader.h"
 
 namespace ccr::archive {
@@ -92,6 +93,45 @@ Result<RestorePoint> exact_restore_point(const Archive& archive, const std::vect
               fmt::join(choices, ", or "));
 }
 
+// The last moment up to that time in the stretch before that run; one without an object if the stretch begins
+// later. Nothing if it cannot tell. One that has filled its gap has all that its run's first base does not
+// serve.
+Result<std::optional<Neighbours>> look_in_stretch(const Archive& archive, Number run, UnixMicros time) {
+  const Archive stretch = archive.stretch_before(run);
+  const Number last = CCR_TRY(stretch.last_number());
+  if (last == 0) return std::nullopt;
+  Neighbours found = CCR_TRY(neighbours_of(stretch, time, {1, 0}, {last, kObjectsEnd}));
+  const bool is_known = found.moment.time == time || (found.next && found.next->run == found.moment.run);
+  if (!is_known && CCR_TRY(read_verdict(archive, Hole::Kind::kLog, run)) != Verdict::kFilled)
+    return std::nullopt;
+  return found;
+}
+
+Result<std::optional<RestorePoint>> point_in_stretch(const Archive& archive, Number run,
+                                                     const Neighbours& found) {
+  const Archive stretch = archive.stretch_before(run);
+  const std::vector<BaseId> bases = CCR_TRY(stretch.bases());
+  const Moment& moment = found.moment;
+  std::optional<Base> base = CCR_TRY(base_for(stretch, bases, moment));
+  if (!base) return std::nullopt;
+  return RestorePoint{moment, base->id, std::move(base->manifest), moment.object, found.header.settings, run};
+}
+
+// For a time between those two moments, which gaps part. Runs without a moment may lie between them. It gives
+// `known` itself if no later moment came before that time.
+Result<std::optional<RestorePoint>> point_in_gap(const Archive& archive, const std::vector<BaseId>& bases,
+                                                 const Neighbours& known, Number next_run, UnixMicros time) {
+  for (Number run = next_run; run > known.moment.run;) {
+    const std::optional<Neighbours> found = CCR_TRY(look_in_stretch(archive, run, time));
+    if (!found) return std::nullopt;
+    const bool is_no_later =
+        found->header.workload == known.header.workload && found->moment.index <= known.moment.index;
+    if (found->moment.object != 0 && !is_no_later) return point_in_stretch(archive, run, *found);
+    run = CCR_TRY(archive.read_header(run - 1)).header.run;
+  }
+  return with_base(archive, bases, known.moment, known.moment.object, known.header.settings);
+}
+
 }  // namespace
 
 Result<std::optional<Base>> base_for(const Archive& archive, const std::vector<BaseId>& bases,
@@ -142,7 +182,8 @@ Result<RestorePoint> restore_point_at(const Archive& archive, UnixMicros time) {
   }
 
   const Number first = CCR_TRY(first_object_for(archive, bases, time));
-  const auto [moment, header, next, next_header] = CCR_TRY(neighbours_of(archive, time, {first, 0}, end));
+  const Neighbours found = CCR_TRY(neighbours_of(archive, time, {first, 0}, end));
+  const auto& [moment, header, next, next_header] = found;
   if (moment.object == 0 && !next) return fail("{} has no whole epoch yet", archive.url());
   if (moment.object == 0) return fail("{} begins only at {}", archive.url(), format_timestamp(next->time));
   const std::string known = format_timestamp(header.end_time());
@@ -150,9 +191,16 @@ Result<RestorePoint> restore_point_at(const Archive& archive, UnixMicros time) {
     return fail("{} ends at {}, and lacks any later replies; without --until you get its last moment",
                 archive.url(), known);
   if (next && next->run != moment.run && time > header.end_time() &&
-      !CCR_TRY(follows_hand_over(archive, next_header)))
+      !CCR_TRY(follows_hand_over(archive, next_header))) {
+    if (auto point = CCR_TRY(point_in_gap(archive, bases, found, next->run, time))) return *point;
     return fail("{} has a gap between {} and {}", archive.url(), known, format_timestamp(next->time));
-  return with_base(archive, bases, moment, moment.object, header.settings);
+  }
+  Result<RestorePoint> point = with_base(archive, bases, moment, moment.object, header.settings);
+  if (point || moment.era != moment.run) return point;
+  const std::optional<Neighbours> copy = CCR_TRY(look_in_stretch(archive, moment.run, moment.time));
+  if (!copy || copy->moment.index != moment.index) return point;
+  const std::optional<RestorePoint> earlier = CCR_TRY(point_in_stretch(archive, moment.run, *copy));
+  return earlier ? *earlier : point;
 }
 
 }  // namespace ccr::archive

@@ -11,6 +11,7 @@ struct RestorePoint {
   Manifest manifest;
   Number last_object = 0;  // whose header named the moment, so the log must lead to it
   std::optional<Settings> settings{};
+  Number stretch = 0;  // if not 0, all of this is in the stretch before that run
 };
 
 // Neither takes an earlier moment in place of one that cannot be restored. Its error names one, if there is

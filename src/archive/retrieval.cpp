@@ -6,7 +6,7 @@
 namespace ccr::archive {
 
 Retrieval::Retrieval(Archive archive, RestorePoint point)
-    : archive_(std::move(archive)),
+    : archive_(point.stretch != 0 ? archive.stretch_before(point.stretch) : std::move(archive)),
       point_(std::move(point)),
       parts_(
           0, point_.manifest.parts.size(),

@@ -2,6 +2,7 @@
 
 #include <semaphore>
 
+#include "archive/records.h"
 #include "base/hash.h"
 #include "protocol/streams/streams.h"
 
@@ -43,6 +44,7 @@ void fit_in_one_era(LogHeader& header, Batch& batch) {
   if (first == entries.end()) return;
   if (first != entries.begin()) return void(entries.erase(first, entries.end()));
   header.era = header.number;
+  header.may_mend = true;
   header.conversion = batch.witness.conversion;
 }
 
@@ -101,6 +103,7 @@ Result<> Shipper::refresh(Time now) {
 }
 
 bool Shipper::wants_mark(const LogHeader& next, Time now) const {
+  if (next.publishes != last().publishes) return true;
   if (next.settings != last().settings || next.is_handed_over != last().is_handed_over) return true;
   if (next.diverged_at != last().diverged_at || next.is_disputed != last().is_disputed) return true;
   if (last().after != last().before) return now - wrote_ >= kSealDelay;
@@ -197,11 +200,13 @@ Result<Batch> Shipper::begin_run(const Record& record, LogHeader& header) {
   header.diverged_at = 0;
   header.generation = generation_of(record);
   header.run = header.era = header.number;
+  header.may_mend = true;
   header.conversion = batch.witness.conversion;
-  const protocol::Position start = header.before = header.after = batch.witness.checkpoint;
+  const protocol::Position start = batch.witness.checkpoint;
+  header.before = header.after = batch.before.value_or(start);
   header.run_start = start.index;
   // An idle workload's witness may have merged all its log.
-  if (batch.entries.empty() && start.ends_epoch != 0)
+  if (batch.entries.empty() && !batch.before && start.ends_epoch != 0)
     header.reach({header.number, header.run, header.era, start.index, start.epoch, batch.witness.now});
   return batch;
 }
@@ -217,19 +222,6 @@ Result<> Shipper::append(const LogHeader& header, std::span<const Entry> entries
   if (!written) confirmed_.reset();
   last_ = CCR_TRY(written);
   return {};
-}
-
-// The log that running hosts have may lead up to the gap, and an archiver may be adding that too.
-Result<bool> accept_gap(const Site& site, const Archive& archive, const Record& record) {
-  Sources sources(site, archive.url(), Sources::InDoubt::kAcceptGap);
-  Shipper shipper(archive, sources);
-  CCR_TRY(shipper.refresh(Clock::now()));
-  const Number run = shipper.last().run;
-  for (Shipper::Step step{.has_more = true}; step.has_more && shipper.last().run == run;) {
-    step = CCR_TRY(shipper.step(record, Clock::now()));
-    if (step.standing != Standing::kOwner) return fail("{} belongs to another workload", archive.url());
-  }
-  return shipper.last().run != run && shipper.last().cause == RunCause::kGap;
 }
 
 }  // namespace ccr::archive

@@ -55,7 +55,4 @@ class Shipper {
   Time followed_{};  // when its witness last had a primary
 };
 
-// Takes the archive past log that no running host has. Returns whether it needed a gap. Blocks.
-Result<bool> accept_gap(const Site& site, const Archive& archive, const protocol::Record& record);
-
 }  // namespace ccr::archive

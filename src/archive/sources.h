@@ -6,8 +6,7 @@
 
 #include <list>
 
-#include "archive/feed.h"
-#include "archive/witness_search.h"
+#include "archive/witnesses.h"
 
 namespace ccr::archive {
 
@@ -25,12 +24,17 @@ class LogSource {
   virtual Result<Batch> read_oldest(const protocol::Record& record) = 0;
 };
 
+// If log is lacking, and a host that does not answer may have it, it waits only briefly. Then it goes on
+// behind a gap, which a Mender fills.
 class Sources final : public LogSource {
  public:
-  // If log is lacking, and a host that does not answer may have it.
-  enum class InDoubt : uint8_t { kWait, kAcceptGap };
-  Sources(const Site& site, std::string url, InDoubt in_doubt = InDoubt::kWait)
-      : site_(site), url_(std::move(url)), in_doubt_(in_doubt) {}
+  static constexpr Duration kPatience = 3s;  // so that one lost answer makes no gap
+
+  // `witnesses` must outlive it.
+  Sources(Witnesses& witnesses, std::string url, Duration patience = kPatience)
+      : witnesses_(witnesses), url_(std::move(url)), patience_(patience) {}
+
+  void set_based(std::optional<uint64_t> conversion) { based_ = conversion; }  // as in Stored
 
   Result<std::optional<Batch>> read_after(const protocol::Record& record, const protocol::Position& position,
                                           protocol::Index stored) override;
@@ -38,31 +42,36 @@ class Sources final : public LogSource {
 
  private:
   struct Source {
-    Feed feed;
+    protocol::Member member;
     Time needed;  // when the record last named it, or it last had entries
+  };
+  // One that read_after has just found.
+  struct Gap {
+    protocol::Index after = 0;
+    protocol::CopyId next_witness = 0;  // whose log begins next, if any does
   };
 
   void follow(const protocol::Record& record);
   // Returns whether any is new. `doubt` gets the error if there may be more.
-  Result<bool> find_former_witnesses(const protocol::Record& record, Result<>& doubt);
+  bool find_former_witnesses(const protocol::Record& record, Result<>& doubt);
   Result<std::optional<Batch>> read_from_any(const protocol::Record& record,
                                              const protocol::Position& position, protocol::Index stored);
-  // Fails if it has nothing, and some host that may have it did not answer.
-  Result<std::optional<Batch>> read_up_to(const WitnessState& next, const protocol::Record& record,
-                                          const std::vector<Source*>& former,
-                                          const protocol::Position& position, protocol::Index stored) const;
-  Result<std::pair<Source*, WitnessState>> find_oldest(const std::function<bool(protocol::CopyId)>& counts,
-                                                       Result<>& doubt);
-  Result<> outwait(const Result<>& doubt, bool is_pressed);
-  Result<Batch> read(Source& source, const protocol::Position& after, protocol::Index stored) const;
+  std::optional<Batch> read_to_floor(const protocol::Member& witness, const protocol::Record& record,
+                                     const protocol::Position& after, protocol::Index stored);
+  Result<std::pair<protocol::Member, WitnessState>> find_oldest(
+      const std::function<bool(protocol::CopyId)>& counts, Result<>& doubt);
+  Result<> outwait(const Result<>& doubt);
+  void end_search();
+  Result<Batch> read(const protocol::Record& record, const protocol::Member& witness,
+                     const protocol::Position& after, protocol::Index stored);
 
-  const Site site_;
+  Witnesses& witnesses_;
   const std::string url_;
-  const InDoubt in_doubt_;
+  const Duration patience_;
+  std::optional<uint64_t> based_;
   protocol::GenerationId generation_ = 0;
-  // If read_after has just found a gap: the witness whose log begins next, or 0.
-  std::optional<protocol::CopyId> past_gap_;
-  std::optional<WitnessSearch> search_;
+  std::optional<Gap> gap_;
+  std::optional<Time> doubted_since_;
   std::list<Source> sources_;  // the best first
 };
 

@@ -19,11 +19,13 @@ class TrailReader {
     const Number first = CCR_TRY(plan(bases, last.setbacks));
     for (LogReader log(archive_, first, end); !log.has_ended() && !is_done();) {
       const LogObject object = CCR_TRY(log.next());
-      const LogHeader& header = last = object.header;
+      const LogHeader before = std::exchange(last, object.header);
+      const LogHeader& header = object.header;
       // 0.5.0 wrote no settings, and gave that cause to any first run.
       if (header.number == 1 && seam_ && header.cause == RunCause::kStart && header.settings)
         seam_->kind = Seam::Kind::kStart;
-      if (header.run == header.number && header.number != first) CCR_TRY(begin_run(header));
+      if (header.publishes && !std::exchange(publishes_, true)) visitor_.on_datagrams();
+      if (header.run == header.number && header.number != first) CCR_TRY(begin_run(header, before));
       for (const BaseId& base : std::ranges::equal_range(bases, header.number, {}, &BaseId::first_object))
         peers_.merge(CCR_TRY(archive_.read(base)).peers);
       CCR_TRY(for_each_entry(archive_, object, [&](const protocol::Entry& entry) {
@@ -58,15 +60,51 @@ class TrailReader {
 
   bool is_done() const { return time_ > until_ && read_through_ >= last_setback_; }
 
-  Result<> begin_run(const LogHeader& header) {
+  Result<> begin_run(const LogHeader& header, const LogHeader& before) {
     using enum Seam::Kind;
     if (header.is_gap_silent) return {};
+    if (header.cause == RunCause::kGap) return read_stretch(header, before);
     peers_.clear();
-    const Seam::Kind kind = header.cause == RunCause::kGap                 ? kGap
-                            : header.cause == RunCause::kForcedRecovery    ? kForcedRecovery
+    const Seam::Kind kind = header.cause == RunCause::kForcedRecovery      ? kForcedRecovery
                             : CCR_TRY(follows_hand_over(archive_, header)) ? kHandOver
                                                                            : kForcedTakeOver;
     if (!seam_ || kind != kHandOver) seam_ = Seam{kind, whole_until_};
+    return {};
+  }
+
+  // What was stored later of the gap between those two objects. It may begin sooner, and end later.
+  Result<> read_stretch(LogHeader after, const LogHeader& before) {
+    const Archive stretch = archive_.stretch_before(after.number);
+    std::optional<protocol::Index> reached;
+    if (before.workload == after.workload) reached = before.after.index;
+    const auto skip = [&] {
+      peers_.clear();
+      seam_ = Seam{Seam::Kind::kGap, whole_until_};
+    };
+    bool leads_there = false;
+    for (LogReader log(stretch, 1, CCR_TRY(stretch.last_number())); !log.has_ended() && !is_done();) {
+      const LogObject object = CCR_TRY(log.next());
+      const LogHeader& header = object.header;
+      if (leads_there) break;
+      if (!reached && header.cause == RunCause::kStart) {
+        after.cause = RunCause::kTakeOver;
+        CCR_TRY(begin_run(after, before));
+      } else if (header.before.index > reached) {
+        skip();
+      }
+      reached = std::max(reached.value_or(0), header.before.index);
+      const auto read_new = [&](const protocol::Entry& entry) -> Result<> {
+        if (entry.position.index <= reached || entry.position.index > after.before.index || is_done())
+          return {};
+        reached = entry.position.index;
+        leads_there = entry.position == after.before;
+        CCR_TRY(read(entry, false));
+        whole_until_ = std::max(whole_until_, time_);
+        return {};
+      };
+      CCR_TRY(for_each_entry(stretch, object, read_new));
+    }
+    if (!leads_there && !is_done()) skip();
     return {};
   }
 
@@ -103,6 +141,7 @@ class TrailReader {
   }
 
   Result<> on_output(const Event& event) {
+    if (event.kind == EventKind::kConnect) peers_[guests_id(event.connection)] = as_text(event.data);
     if (event.kind == EventKind::kClose) peers_.erase(guests_id(event.connection));
     if (!is_within_) return {};
     if (event.kind == EventKind::kData) return on_data(event.connection, event.data);
@@ -133,6 +172,7 @@ class TrailReader {
   UnixMicros whole_until_ = 0;  // by that object
   bool is_within_ = false;      // the period, which a clock that steps back does not end
   bool was_within_ = false;
+  bool publishes_ = false;
   std::optional<Seam> seam_;  // until the time after it is known
 };
 

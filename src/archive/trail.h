@@ -45,6 +45,7 @@ struct Period {
 struct TrailVisitor {
   std::function<Result<>(const Reply&)> on_reply;
   std::function<void(const Seam&)> on_seam;
+  std::function<void()> on_datagrams = [] {};  // once, if the workload publishes any: no trail has those
 };
 
 // In the order of release.

@@ -1,6 +1,7 @@
 // `ccr archive`.
 #include <spdlog/spdlog.h>
 
+#include "archive/accept_gap.h"
 #include "archive/archiver.h"
 #include "archive/hand_over.h"
 #include "base/thread.h"
@@ -63,7 +64,7 @@ class ArchiveCommand : public ClusterCommand {
     CLI::Option* forget =
         app->add_flag("--forget", forgets_, "Stop reporting the lag of an archive that is no longer kept")
             ->excludes(hand_over, take_back);
-    app->add_flag("--accept-gap", accepts_gap_, "Stop waiting for log that only absent hosts have, and exit")
+    app->add_flag("--accept-gap", accepts_gap_, "Give up what only absent hosts have, and exit")
         ->excludes(hand_over, take_back, forget);
     return app;
   }

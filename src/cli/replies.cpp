@@ -85,7 +85,9 @@ class RepliesCommand : public Command {
       print(std::exchange(text_, {}));
       return check_output();
     };
-    const archive::TrailVisitor visitor{on_reply, std::bind_front(&RepliesCommand::on_seam, this)};
+    const archive::TrailVisitor visitor{
+        on_reply, std::bind_front(&RepliesCommand::on_seam, this),
+        [] { note("warning: it publishes datagrams, and the trail has none of those"); }};
     const archive::Period period{since_, until_, std::chrono::system_clock::now().time_since_epoch() / 1us};
     CCR_TRY(await_time(archive, period.end(), common.stop));
     Result<> outcome = archive::read_trail(archive, period, visitor);

@@ -66,9 +66,10 @@ std::string describe_lag(const protocol::Member& laggard, const PrimaryReport& r
 
 std::string describe_archive(const control::ArchiveReport& archive) {
   return fmt::format(
-      "archive {}: lag {}{}{}{}", archive.url,
+      "archive {}: lag {}{}{}{}{}", archive.url,
       archive.lag_us == control::ArchiveReport::kUnknownLag ? "unknown" : format_micros(archive.lag_us),
-      archive.is_late() ? ", past its --max-lag" : "", archive.problem.empty() ? "" : ": ", archive.problem);
+      archive.is_late() ? ", past its --max-lag" : "", archive.problem.empty() ? "" : ": ", archive.problem,
+      archive.lacks.empty() ? "" : "; it lacks the moments " + archive.lacks);
 }
 
 double heap_share(const WorkloadStatus& status) {

@@ -38,7 +38,7 @@ void from_json(const Json& json, State& state) {
 CCR_JSON_FIELDS(Admission, spec, member, source, exposed, files_hash, source_progress, evicts)
 CCR_JSON_FIELDS(ResyncReport, role, host, done_bytes, total_bytes, seconds_left)
 CCR_JSON_FIELDS(LagReport, role, host, lacking_bytes, age_us, reason)
-CCR_JSON_FIELDS(ArchiveReport, url, lag_us, max_lag_us, problem, has_last_upgrade)
+CCR_JSON_FIELDS(ArchiveReport, url, lag_us, max_lag_us, problem, has_last_upgrade, lacks)
 CCR_JSON_FIELDS(Failover, unix_time, cause)
 CCR_JSON_FIELDS(Quantiles, p50_us, p99_us)
 CCR_JSON_FIELDS(LongWait, stage, longest_us, cause)

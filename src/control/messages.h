@@ -55,6 +55,7 @@ struct ArchiveReport {
   uint64_t max_lag_us = 0;
   std::string problem;
   bool has_last_upgrade = false;  // its log is known to reach past that
+  std::string lacks{};            // the moments that it cannot restore, whatever its lag
 
   bool is_late() const { return lag_us > max_lag_us; }
 };

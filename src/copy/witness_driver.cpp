@@ -31,6 +31,34 @@ Result<> fetch_image(Services& services, const protocol::Member& self, const pro
 void WitnessDriver::on_message(protocol::Lane lane, const protocol::Message& message, Time now) {
   ReplicaDriver::on_message(lane, message, now);
   if (lane == protocol::Lane::kData) disk_.on_entries_offered(now);
+  if (const auto* beat = std::get_if<protocol::Heartbeat>(&message))
+    keep_log_until_read(beat->record_version);
+  if (const auto* append = std::get_if<protocol::Append>(&message)) {
+    keep_log_until_read(append->heartbeat.record_version);
+    keep_log_if_heir(append->entry);
+  }
+}
+
+// An upgrade's witness gets entries that no old witness ever may: the last ones before the swap, and those
+// that convert the image, which have no time. It merges nothing before it has them all.
+void WitnessDriver::keep_log_if_heir(const protocol::Entry& entry) {
+  constexpr uint64_t kReader = 0;  // no version of a record
+  const protocol::Record& record = node_->record();
+  if (is_heir_ || (record.version != 0 && record.archives.empty()) || record.names(member_.id)) return;
+  is_heir_ = record.spec.conversion != spec_.conversion || entry.annotation().unix_time == 0ns;
+  if (is_heir_) disk_.store()->keep_log(kReader, 0);
+}
+
+// A new witness counts from a swap that it reads only later. No merge may take what is released meanwhile
+// (A3). Before that swap no archiver knows of it, so a hold could make it wait for good.
+void WitnessDriver::keep_log_until_read(uint64_t record_version) {
+  const protocol::Record& record = node_->record();
+  while (!unread_versions_.empty() && *unread_versions_.begin() <= record.version)
+    disk_.store()->keep_log(unread_versions_.extract(unread_versions_.begin()).value(), UINT64_MAX);
+  if (record_version <= record.version || record.archives.empty() || record.names(member_.id)) return;
+  const protocol::Replica* replica = node_->replica();
+  if (replica != nullptr && replica->holding() && unread_versions_.insert(record_version).second)
+    disk_.store()->keep_log(record_version, replica->holding()->applied);
 }
 
 void WitnessDriver::prepare(protocol::Replica& replica, Time now) {

@@ -27,12 +27,16 @@ class WitnessDriver final : public ReplicaDriver {
   Time tidy(Time now) override;
   protocol::Refusal::Damage damage_of(const Error& failure) const override;
 
+  void keep_log_until_read(uint64_t record_version);
+  void keep_log_if_heir(const protocol::Entry& entry);
   Time await_room(Time now);
   void ask_for_renewal();
   void on_restore_failed(const Error& error);
 
   DiskStorage& disk_;
   bool must_reopen_ = false;
+  bool is_heir_ = false;
+  std::set<uint64_t> unread_versions_;  // of the record; each is a reader of its store
   std::optional<Time> next_room_check_;
   Time next_disk_check_{};
   bool disk_is_full_ = false;

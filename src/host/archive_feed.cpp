@@ -111,8 +111,10 @@ class FeedServer {
       return copy.store();
     }));
     if (request.contains("keep")) {
+      const bool has_base =
+          request.value("based", Json(state.conversion)) == state.conversion;  // 0.6.0 is mute
       services_.archived_witnesses.keep_log(reference.member().id, *store, request.at("url"),
-                                            state.generation, request.at("keep"));
+                                            state.generation, request.at("keep"), has_base);
     }
     state.was_recorded = services_.archived_witnesses.was_named(reference.member().id);
     const witness::StoredFiles files = CCR_TRY(store->files());

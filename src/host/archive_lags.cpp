@@ -33,6 +33,7 @@ std::optional<bool> ArchiveLags::note(protocol::WorkloadId workload, const std::
   if (state.is_broken) known.end = {};
   known.heard = now;
   known.problem = state.problem;
+  if (state.lacks) known.lacks = *state.lacks;
   if (state.claims < known.claims && !state.is_replaced) return std::nullopt;  // a new archive counts anew
   known.claims = state.claims;
   const bool was_replaced = std::exchange(known.is_replaced, state.is_replaced);
@@ -45,8 +46,9 @@ std::vector<control::ArchiveReport> ArchiveLags::report(const protocol::Record& 
   for (const protocol::ArchiveNote& archive : record.archives) {
     if (archive.url == record.handed_over) continue;
     const Lag& known = find(record.spec.id, archive.url, now);
-    control::ArchiveReport report{archive.url, control::ArchiveReport::kUnknownLag, archive.max_lag_us,
-                                  known.problem, known.conversion == record.spec.conversion};
+    control::ArchiveReport report{
+        archive.url,   control::ArchiveReport::kUnknownLag,        archive.max_lag_us,
+        known.problem, known.conversion == record.spec.conversion, known.lacks};
     if (known.safe_until) report.lag_us = std::max(now - *known.safe_until, 0ns) / 1us;
     if (known.heard_well > now - kTwinCountsFor) report.problem.clear();
     if (!known.safe_until && report.problem.empty()) report.problem = "it is being checked";

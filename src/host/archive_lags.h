@@ -29,6 +29,7 @@ class ArchiveLags {
     std::optional<Time> heard;
     std::optional<Time> heard_well;  // from an archiver with no problem
     std::string problem;
+    std::string lacks;
     std::optional<uint64_t> conversion;
     std::pair<protocol::GenerationId, protocol::Index> end;
     uint64_t claims = 0;

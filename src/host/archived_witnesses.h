@@ -19,9 +19,10 @@ class ArchivedWitnesses {
 
   // Until an archiver says how far it is, the witness keeps all of its log.
   void on_record(protocol::CopyId witness, witness::Store& store, const protocol::Record& record);
-  // That archive ends at entry `stored`, or later: the archiver may be cut off, and have a twin.
+  // That archive ends at entry `stored`, or later: the archiver may be cut off, and have a twin. Until it
+  // `has_base` for the witness's era, no merge moves the image on. That hold lapses by itself.
   void keep_log(protocol::CopyId witness, witness::Store& store, const std::string& url,
-                protocol::GenerationId generation, protocol::Index stored);
+                protocol::GenerationId generation, protocol::Index stored, bool has_base);
   bool was_named(protocol::CopyId witness);  // by a record with an archive, perhaps before a restart
   bool has_merged(protocol::CopyId witness, protocol::Index checkpoint);  // since it began to keep its log
 

@@ -93,7 +93,8 @@ Result<protocol::Checkpoint> Incumbent::freeze() {
   }
   return copy_.call([&](Copy& copy) -> Result<protocol::Checkpoint> {
     if (copy.primary() != nullptr && copy.driver() == nullptr) return fail("its guest is not running yet");
-    // A halted guest's last entries may have reached no witness.
+    // Its last entries may have reached no witness.
+    if (copy.primary() != nullptr) services_.on_witness_fill(copy.node()->record(), copy.primary()->log());
     if (protocol::Replica* halted = copy.node()->replica(); halted != nullptr && halted->holding())
       services_.on_witness_fill(copy.node()->record(), halted->holding()->log);
     return copy.node()->frozen_checkpoint();

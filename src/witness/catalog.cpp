@@ -193,12 +193,14 @@ ReplayPlan Catalog::plan_through(Index index) const {
 Index Catalog::merge_target() const {
   const Index released = state_.released.index;
   Index target = holds_.empty() ? released : std::min(released, *holds_.begin());
-  for (const auto& [reader, after] : readers_) {
-    const bool is_in_log = manifest_ && after >= manifest_->checkpoint.position.index && after < target;
-    if (!is_in_log) continue;
+  if (!manifest_) return target;
+  for (const auto& [reader, wanted] : readers_) {
+    // Another witness may have what a merge has taken, and no other the rest.
+    const Index after = std::max(wanted, manifest_->checkpoint.position.index);
+    if (after >= target) continue;
     // The reader may have nearly all of the segment that it is in.
     const auto own = std::ranges::find_if(
-        segments_, [index = after](const SegmentSummary& one) { return one.last_index >= index; });
+        segments_, [after](const SegmentSummary& one) { return one.last_index >= after; });
     if (own == segments_.end() ||
         bytes_before(released) <= bytes_before(own->last_index + 1) + most_kept_bytes_)
       target = after;

@@ -31,6 +31,8 @@ class Health : public ArchiveTest {
 
   void step(Time now) {
     progress_.on_primary({witness_.last().mark()}, now);
+    if (const Result<LogObject> last = archive_->last(); last && last->header.number != 0)
+      progress_.on_survey({Surveyor(*archive_).survey(last->header).value()});
     const Result<Shipper::Step> outcome = shipper_.step(record_, now);
     progress_.on_step(shipper_.last(), outcome, now);
   }

@@ -1,5 +1,6 @@
 // No loss in the store revives a hand-over's mark or a former owner, or stops an archiver.
 #include "archive/claim.h"
+#include "archive/records.h"
 #include "tests/archive/fixture.h"
 
 namespace ccr::archive {

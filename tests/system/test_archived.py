@@ -25,6 +25,10 @@ def start_archiver(store, vault):
     return archiver
 
 
+def outcome(command):
+    return subprocess.run(command, capture_output=True)
+
+
 def assert_a_whole_trail(store, vault):
     run(store.cluster.control.command("archive", "kv", "--to", vault, "--hand-over"))
     assert len(run(store.cluster.control.command("replies", vault / "kv")).splitlines()) == store.told
@@ -60,6 +64,20 @@ def test_want_of_room_deletes_no_log_that_the_archive_lacks(start_cluster, tmp_p
     wait_for("the old witnesses to go", lambda: not any(folder.exists() for folder in first), 60)
 
 
+def test_each_era_gets_a_base_from_its_oldest_witness(start_cluster, tmp_path):
+    """Bug 10502."""
+    store, vault = Counter(cluster := start_cluster(hosts=3)), tmp_path / "vault"
+    command = cluster.control.command
+    start_archiver(store, vault).kill()
+    run(command("resize", "kv", "--memory", "128MiB"))
+    store.count(5)
+    run(command("resize", "kv", "--memory", "192MiB"))
+    store.count()
+    assert_a_whole_trail(store, vault)
+    moment = run(command("replies", vault / "kv")).splitlines()[-2].split()[0]
+    run(command("create", "copy", "--port", 9100, "--from", vault / "kv", "--until", moment))
+
+
 def test_a_replaced_witness_that_does_not_open_stays_for_the_archive(start_cluster, tmp_path):
     store, vault = Counter(cluster := start_cluster(hosts=3)), tmp_path / "vault"
     start_archiver(store, vault).kill()
@@ -93,10 +111,15 @@ def count_gaps(store, vault):
     return len(set(re.findall("a gap between .*", failing(store.cluster, "replies", vault / "kv"))))
 
 
-def test_an_archiver_waits_for_the_hosts_of_replaced_witnesses(start_cluster, tmp_path):
+def test_a_gap_is_filled_when_the_hosts_of_replaced_witnesses_return(start_cluster, tmp_path):
+    """Bug 10503. Meanwhile the archive goes on."""
     store, vault = Counter(cluster := start_cluster()), tmp_path / "vault"
     lose_both_witnesses(store, vault)
     store.wait_for("their names", lambda row: PRIMARY in row["archives"][0]["problem"])
+    store.wait_for("its times", lambda row: row["archives"][0]["lacks"])
+    store.count()
+    trail = outcome(cluster.control.command("replies", vault / "kv"))
+    assert trail.returncode == 1 and b" :%d\\r" % store.told in trail.stdout
     time.sleep(35)  # as for a reboot
     start(cluster, WITNESS, PRIMARY)
     assert_a_whole_trail(store, vault)
@@ -109,6 +132,7 @@ def test_an_operator_ends_the_wait_for_hosts_that_are_gone(start_cluster, tmp_pa
     assert "with a new gap" in run(accept)
     assert "with no new gap" in run(accept)
     store.wait_for("its archiver", lambda row: not row["archives"][0]["problem"])
+    assert "it lacks the moments from " in run(cluster.control.command("status", "kv"))
     assert count_gaps(store, vault) == 1
 
 
@@ -119,9 +143,10 @@ def test_the_wait_for_absent_hosts_costs_no_later_log(start_cluster, tmp_path):
     kept = store.told
     for _ in range(13):  # each takes most of a MiB of log, whose limit is 16
         assert store.ask(b"SET", b"noise", os.urandom(1 << 18)) == "+OK"
-    wait_for("it to give up", lambda: "has a gap" in archiver.output(), 90)
+    wait_for("it to go on", lambda: "has a gap" in archiver.output(), 90)
+    run(store.cluster.control.command("archive", "kv", "--to", vault, "--accept-gap"))
     assert count_gaps(store, vault) == 1
-    trail = subprocess.run(store.cluster.control.command("replies", vault / "kv"), capture_output=True)
+    trail = outcome(store.cluster.control.command("replies", vault / "kv"))
     assert b" :%d\\r" % kept in trail.stdout
 
 

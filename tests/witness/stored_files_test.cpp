@@ -80,6 +80,20 @@ TEST_F(Following, ARestartMergesNothingBeforeAnArchiveHasItsHoldAgain) {
   EXPECT_TRUE(eventually([&] { return checkpoint() > History::kFirst; }));
 }
 
+// Bug 10501.
+TEST_F(Following, AHoldThatAMergeHasPassedKeepsAllTheLogThatIsLeft) {
+  store_ = create_filled(directory_, history_, {512 * kKiB}).value();
+  while (checkpoint() == History::kFirst) ASSERT_OK(append_epochs(*store_, history_, 10));
+  ASSERT_TRUE(eventually([&] { return !store_->merge_progress(); }));
+  store_->keep_log(kReader, History::kFirst);
+  const protocol::Index merged = checkpoint();
+  while (store_->files().value().log_bytes() < 512 * kKiB) {
+    ASSERT_OK(append_epochs(*store_, history_, 1));
+    ASSERT_TRUE(eventually([&] { return !store_->merge_progress(); }));
+    ASSERT_EQ(checkpoint(), merged);
+  }
+}
+
 TEST_F(Following, AStaleReaderDoesNotUndoItsTwinsHold) {
   store_ = create_filled(directory_, history_, {512 * kKiB}).value();
   LogCursor cursor{history_.at(History::kFirst).entry.position};
