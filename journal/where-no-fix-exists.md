@@ -12,7 +12,7 @@ So a model that had written none of the code tried to refute each: by a design t
 | 301 | No fix | One stand-in is enough, if the real hosts still run | A wider sentence, and a warning |
 | 288 | No fix | Nothing | A warning |
 | 672 | No fix | Closes that the primary already holds | A design, not built |
-| 616 | No fix | An operator could say that a cluster is new | A design, not built |
+| 616 | No fix | An operator could say that a cluster is new | Built for `apply`, as bug 10308 |
 
 ## 892: two sites serve after a forced take-over
 
@@ -100,7 +100,7 @@ Neither ends the kind, which takes no outage at all: a gateway that stalls for u
 | Attempt | Verdict |
 |---|---|
 | Ask the gateways too | One that has run throughout guards the workload already. We emptied etcd and all five hosts, and `create` failed, since the gateway kept the port. One that has restarted knows nothing |
-| A command that founds the cluster, without which `create` refuses an empty etcd | It would stop an unattended `apply`, at the price of one more step for every new cluster. It moves the guess to whoever scripts that step, and a backup of etcd from before the first host still looks new |
+| A command that founds the cluster, without which `create` refuses an empty etcd | **Built for `apply` alone,** as `--new-cluster` (bug 10308). It stops an unattended `apply`, at the price of one more step for every new cluster. It moves the guess to whoever scripts that step, and a backup of etcd from before the first host still looks new |
 
 Nothing is destroyed: the old hosts keep their copies, which `ccr status` lists when they return.
 
