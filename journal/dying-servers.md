@@ -42,7 +42,7 @@ A thread may sleep, or wait for a condition, a semaphore or a pipe, between the 
 
 A thread has done once it waits for clients, or at the *place* where it waited before the request. A place is a hash of the stack's depth, the kind of wait, and a sleep's magnitude.
 
-Some waits are for another client, as in a long poll, and some input never gets an answer. To hold each such epoch to its bound would stall a server for good. So a place that has delayed others is passed over for a minute, then 8, up to a day. A crash handler's sleep is a new place, and is held. The bounds are guesses, and [the manual](../docs/unchanged-servers.md) lists them.
+Some waits are for another client, as in a long poll, and some input never gets an answer. To hold each such epoch to its bound would stall a server for good. Until 0.6.0 a place that had delayed others was therefore passed over for a minute, then 8, up to a day. [A deadline with no memory](one-deadline.md) has replaced that.
 
 The program's clock runs on during a hold, so a long one makes it take punctual clients for silent (bug 1243). Hence a hold ends before it has kept anybody waiting for 100 ms, or 20 ms before a wait for clients expires.
 

@@ -79,6 +79,5 @@ None of these has been shown to lose a reply or to give a wrong one. Each goes o
 - No cluster test has a real gateway object to a record without notaries. The outage's mark of bug 672 has not met hosts of 0.5.0.
 - The fault "no descriptors" of `tests/record` was not run on this version: it needs `CAP_SYS_RESOURCE`.
 - With `--tight`, `tests/record` restores no backup, since `create` refuses such a site.
-- Bug 6307's expected failure shows only the loop that counts, and no job of over a second, nor frequent long jobs.
 - The mutation `restart-a-crashing-guest-at-once` takes minutes to fail, since the simulator's observer goes through all terms for each note.
 - Bug 1268, and the race at the end of bug 1261, have no test.

@@ -50,6 +50,8 @@ After 256 turns the epoch ended all the same, and those that still worked were p
 
 ## Saving up turns
 
+This was 0.6.0's way. [One deadline](one-deadline.md) has replaced it, and covers loops that count.
+
 A server often takes over 15 ms to die, since it writes a report first (bug 6307). A thread that blocks gets a second for that.
 
 | Option | Verdict |

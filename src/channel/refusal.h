@@ -56,6 +56,7 @@ struct alignas(8) Refusal {
     kNoRoomForZones,
     kTrimmed,  // has a call
     kIncomingDatagram,
+    kRequestOverdue,
   };
 
   Reason reason;

@@ -61,6 +61,15 @@ TEST(Requests, SoIsOneAmongOtherThreadsOrBehindALock) {
   }
 }
 
+TEST(Requests, SoIsOneAfterALoopThatCountsInFloatingPoint) {
+  ServerHost host;
+  host.push(EventKind::kOpen, kCulprit);
+  host.give_credit(kCulprit, kMiB);
+  host.push(EventKind::kData, kCulprit, "answer_integrate_and_abort\n");
+  expect_blame(host.run_until_crash());
+  EXPECT_THAT(host.received[kCulprit], ::testing::Not(HasSubstr(".")));
+}
+
 TEST(Requests, SoIsALoneThreadsNapOrItsExitOnAFullHeap) {
   for (const char* request : {"drowsy\n", "quit_when_full\n"}) {
     ServerHost host(lone_server());
@@ -203,6 +212,36 @@ TEST(Requests, AnEndlessOneIsAHangOnlyOnceAClientWaits) {
   const channel::Crash crash = host.run_until_crash();
   EXPECT_THAT(crash.reason, HasSubstr("hung"));
   expect_blame(crash);
+}
+
+TEST(Requests, ALoopOrADeadlockIsUndoneWhoeverWaits) {
+  for (const char* request : {"spin\n", "deadlock\n", "put\nspin\n"}) {
+    SCOPED_TRACE(request);
+    ServerHost host(lone_server(200ms));
+    send_as_culprit(host, request);
+    if (*request != 'p') host.push(EventKind::kClose, TestHost::kClient);  // or else its own answer waits
+    const channel::Crash crash = host.run_until_crash();
+    EXPECT_THAT(crash.reason, HasSubstr("hung"));
+    expect_blame(crash);
+  }
+}
+
+TEST(Requests, OneThatKeepsALockFromAllIsReportedUntilSomebodyIsAnswered) {
+  ServerHost host({.program = kServer, .hang_limit = 2s});
+  host.push(EventKind::kOpen, kCulprit);
+  host.give_credit(kCulprit, kMiB);
+  host.push(EventKind::kData, kCulprit, "spin_under_the_lock\n");
+  host.run_until([&] { return host.received[kCulprit] == "locked"; });
+  EXPECT_THAT(host.guest().take_refusals(),
+              ::testing::ElementsAre(channel::Refusal{channel::Refusal::Reason::kRequestOverdue}));
+  host.tell("pass_the_lock\n");
+  host.run_until([&] { return host.guest().counters().neglects_clients; });
+
+  constexpr ConnectionId kOther = 3;
+  host.push(EventKind::kOpen, kOther);
+  host.give_credit(kOther, kMiB);
+  host.push(EventKind::kData, kOther, "constructors\n");
+  host.run_until([&] { return !host.guest().counters().neglects_clients; });
 }
 
 TEST(Requests, AServerWhosePollIsNeverEmptyStartsAndServes) {

@@ -51,7 +51,9 @@ void ServerHost::fail_over_at_rest() {
 
 std::vector<std::string> ServerHost::refusals() {
   std::vector<std::string> texts;
-  for (const channel::Refusal& refusal : guest().take_refusals()) texts.push_back(describe(refusal));
+  for (const channel::Refusal& refusal : guest().take_refusals()) {
+    if (refusal.reason != channel::Refusal::Reason::kRequestOverdue) texts.push_back(describe(refusal));
+  }
   return texts;
 }
 

@@ -32,7 +32,7 @@ class ServerHost : GuestFile, public TestHost {
   std::string play(const std::string& name, ConnectionId client = kClient);
   std::string await_notes(ConnectionId client);
   void fail_over_at_rest();
-  std::vector<std::string> refusals();  // since the last call
+  std::vector<std::string> refusals();  // since the last call. An overdue request is none
 };
 
 }  // namespace ccr::testing

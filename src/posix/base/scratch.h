@@ -51,20 +51,25 @@ struct Scratch {
   bool was_sampled;     // this turn has ended by a preemption,
   bool sample_spins;    // at what looks like a loop that waits,
   bool sample_times;    // or just after it had read the CPU's clock
+  bool sample_counts;   // or in a loop that only counts, which may be work
+  uint32_t vectors;     // a hash of its registers for those, and for floating point
   bool epoch_has_work;  // a thread that does not spin has run in it
   Duration real_timer;  // its length, or 0 if it is not set
   Duration idle_since;  // or 0
 
   // For threads/handoffs.cpp.
-  int handoff_rounds;  // that are left, like the turns
-  int handoff_turns;
+  int handoff_rounds;  // that are left
   Suspect handoff_suspect;
 
   // For threads/requests.cpp.
   int open_requests;
-  uint64_t refusals_seen;    // of memory, as the current thread began its turn
-  bool others_serve;         // a thread with no request has dealt with a socket, while another has had one
-  Duration neglected_since;  // or 0
+  uint64_t refusals_seen;  // of memory, as the current thread began its turn
+  bool others_serve;       // a thread with no request has dealt with a socket, while another has had one
+
+  // For threads/neglect.cpp. Each is 0 unless a client has waited so since then, and nobody has been
+  // answered.
+  Duration unread_since;
+  Duration locked_out_since;
 
   // For threads/loose_ends.cpp.
   size_t unanswered_count;
@@ -73,9 +78,11 @@ struct Scratch {
   struct Followed {
     Thread* thread;
     Suspect suspect;
-    Duration wakes_at;  // from its first wait, if that is a sleep
-    uint16_t place;     // of that wait
+    bool spins;  // for its work, so it has done once it does so again
   } followed[256];
+  bool has_unseen_input;    // which woke no thread
+  ConnectionId replied_to;  // last, in this epoch
+  bool replied_to_several;
 
   // During ccr_on_data. What the program reads by its end never becomes state.
   ClientStream* receiver;

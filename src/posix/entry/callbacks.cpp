@@ -13,6 +13,7 @@
 #include "posix/sockets/ports.h"
 #include "posix/threads/ending.h"
 #include "posix/threads/loose_ends.h"
+#include "posix/threads/neglect.h"
 #include "posix/threads/requests.h"
 #include "posix/threads/scheduler.h"
 #include "posix/threads/spinning.h"
@@ -20,14 +21,16 @@
 namespace ccr::posix {
 namespace {
 
+void watch_clients() { watch_for_neglect(ClientStream::is_any_unread() || is_any_unaccepted()); }
+
 void finish_turn() {
   finish_requests();
   if (has_ended()) [[unlikely]] {
     ClientStream::close_all();
-    watch_for_neglect(false);
   } else if (is_asked_to_end() && ClientStream::does_any_await_peer()) [[unlikely]] {
     report(Reason::kAwaitsPeer);
   }
+  watch_clients();
 }
 
 void run_threads() {
@@ -52,7 +55,6 @@ void give_busy_thread_a_turn() {
   const Duration taken = now() - began;
   finish_turn();
   scratch().input_until = after(taken);
-  watch_for_neglect(ClientStream::is_any_unread() || is_any_unaccepted());
 }
 
 }  // namespace
@@ -83,6 +85,7 @@ void ccr_on_open(ccr_conn connection) {
 
 void ccr_on_data(ccr_conn connection, const void* data, size_t size) {
   ClientStream::receive(connection, {static_cast<const uint8_t*>(data), size}, handle_input);
+  if (ClientStream::is_any_unread()) watch_clients();  // only now is this input among that
 }
 
 void ccr_on_close(ccr_conn connection) {
@@ -123,6 +126,8 @@ void ccr::guest::layer::tie_loose_ends() {
 
 void ccr::guest::layer::before_close() {
   scratch().epoch_has_work = false;
+  scratch().replied_to = kNoConnection;
+  scratch().replied_to_several = false;
   keep_childs_snapshot();
   Contents::show_room();
 }

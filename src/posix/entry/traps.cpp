@@ -80,7 +80,10 @@ void on_tick(int signal, siginfo_t* /*info*/, void* context) {
   const greg_t* registers = interrupted.uc_mcontext.gregs;
   const bool preempts = is_slice_over() && !scratch().in_layer && runtime::is_state(registers[REG_RSP]) &&
                         !is_on_layer_stack(registers[REG_RSP]) && can_resume_anywhere(registers[REG_RIP]);
-  if (preempts) divert(interrupted, kTick);
+  if (preempts) {
+    sample_vectors(*interrupted.uc_mcontext.fpregs);
+    divert(interrupted, kTick);
+  }
   if (signal == SIGALRM) on_turn_over(preempts);
 }
 

@@ -53,6 +53,9 @@ void ClientStream::receive(ccr_conn connection, ByteView bytes, void (*run_threa
   run_threads();
   if (ClientStream* const receiver = std::exchange(scratch().receiver, nullptr))
     receiver->keep(scratch().arrived);
+  if (const ClientStream* const left = unread_total != 0 ? find_stream(connection) : nullptr;
+      left != nullptr && left->unread() >= bytes.size())
+    note_unseen_input(connection);
 }
 
 void ClientStream::on_connected(ccr_conn connection) {

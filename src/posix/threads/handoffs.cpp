@@ -1,37 +1,44 @@
 #include "posix/threads/handoffs.h"
 
 #include "posix/base/runtime.h"
+#include "posix/threads/requests.h"
 
 namespace ccr::posix {
 namespace {
 
-constexpr int kMostStages = 4;
-constexpr int kSpareRounds = 1;  // a turn in which a thread got nowhere passes for a wait
-// About 15 ms of work. A thread that needs more may be writing a crash report, or have a job of its own, for
-// which no reply should wait. So it earns that many once in each respite, and may save up for about a second.
-constexpr int kMostTurns = 256;
-constexpr Duration kRespite = 10s, kLongestSaving = 64 * kRespite;
+constexpr int kMostStages = 16;
+constexpr int kSpareRounds = 3;  // a spinner's turn in which it got nowhere passes for a wait
+constexpr Duration kLongestNap = 1ms;
+constexpr uintptr_t kLoopBytes = 128;
+// One turn may mislead either way: a sample misses the `pause`, or the thread has got nowhere. So many do
+// not.
+constexpr uint8_t kWaitsOfASpinner = 3, kTurnsOfAJob = 16;
 
-// Those that spin, and those that they have woken. A spinner stays through the rounds, however long it works.
+// Those that spin, nap or have just begun to run without waiting, and those that they have woken. One that is
+// proven stays through the rounds, however long it works.
 constinit List<Thread, &Thread::in_receivers> receivers;
 
-// A child's proxy has no id.
-bool may_receive(const Thread& thread) { return thread.id != 0 && now() >= thread.habits.passed_over_until; }
+// The rounds begin only as the request ends, and it may hand work over before that.
+bool may_any_have_handoff() { return has_handoffs() || (has_open_requests() && is_a_connection_to_blame()); }
 
 bool does_any_owe_a_wait() {
   for (const Thread& thread : receivers) {
-    if (thread.habits.owes_a_wait) return true;
+    if (thread.receiver.owes_a_wait) return true;
   }
   return false;
 }
 
+// Returns how many rounds a handoff can need.
 int begin_round() {
-  int count = 0;
+  int stages = 0;
+  bool does_any_spin = false;
   for (Thread& thread : receivers) {
-    thread.habits.owes_a_wait = true;
-    ++count;
+    thread.receiver.owes_a_wait = !thread.is_followed;
+    if (thread.is_followed) continue;
+    does_any_spin |= thread.state == Thread::State::kRunnable;
+    ++stages;
   }
-  return count;
+  return std::min(stages, kMostStages) + (does_any_spin ? kSpareRounds : 0);
 }
 
 void end_round_if_all_have_waited() {
@@ -39,46 +46,92 @@ void end_round_if_all_have_waited() {
   if (--scratch().handoff_rounds != 0 && begin_round() == 0) scratch().handoff_rounds = 0;
 }
 
-bool take_more_turns(Habits& habits) {
-  scratch().handoff_turns = kMostTurns;
-  habits.turns_repaid_at = std::max(habits.turns_repaid_at, now()) + kRespite;
-  return habits.turns_repaid_at < after(kLongestSaving);
+void remove(Thread& thread) {
+  thread.receiver.owes_a_wait = thread.receiver.is_proven = false;
+  receivers.erase(thread);
 }
 
-void remove(Thread& thread) {
-  thread.habits.owes_a_wait = false;
-  receivers.erase(thread);
+// Work may only count too, as a search does. So that is a wait only in the loop where it was before.
+bool has_waited(Thread& thread, TurnEnd end) {
+  if (end == TurnEnd::kBlocks || end == TurnEnd::kSpins) return true;
+  if (!scratch().was_sampled) return false;
+  Receiver& receiver = thread.receiver;
+  const auto [instruction, stack_pointer] = thread.sampled_at;
+  uintptr_t& begin = receiver.loop_begin.instruction;
+  const bool is_in_frame = stack_pointer == receiver.loop_begin.stack_pointer;
+  if (is_in_frame && instruction >= begin && instruction <= receiver.loop_end) return true;
+  if (end != TurnEnd::kCounts || (receiver.is_proven && (may_any_have_handoff() || thread.is_followed)))
+    return false;
+  if (is_in_frame && std::max(instruction, receiver.loop_end) - std::min(instruction, begin) <= kLoopBytes) {
+    begin = std::min(begin, instruction);
+    receiver.loop_end = std::max(receiver.loop_end, instruction);
+  } else {
+    receiver.loop_begin = thread.sampled_at;
+    receiver.loop_end = instruction;
+  }
+  return false;
+}
+
+void count_turn(Receiver& receiver, bool waited) {
+  receiver.waits_in_a_row = waited ? std::min<int>(receiver.waits_in_a_row + 1, kWaitsOfASpinner) : 0;
+  receiver.work_since_spin = receiver.waits_in_a_row == kWaitsOfASpinner
+                                 ? 0
+                                 : std::min<int>(receiver.work_since_spin + (waited ? 0 : 1), kTurnsOfAJob);
 }
 
 }  // namespace
 
-void note_handoff() {
+bool is_a_nap(const Thread& thread, Moment deadline) {
+  return deadline != kNever && thread.awaited != Awaited::kClients && thread.awaited != Awaited::kLock &&
+         until(deadline) <= kLongestNap;
+}
+
+bool is_back_at_its_wait(const Thread& thread) { return thread.receiver.waits_in_a_row == kWaitsOfASpinner; }
+
+bool may_have_handoff(const Thread& thread) { return receivers.contains(thread) && may_any_have_handoff(); }
+
+void note_handoff(Suspect suspect) {
   if (receivers.empty()) [[likely]]
     return;
-  scratch().handoff_rounds = std::min(begin_round(), kMostStages) + kSpareRounds;
-  scratch().handoff_turns = kMostTurns;
-  scratch().handoff_suspect = runtime::suspect();
+  scratch().handoff_rounds = begin_round();
+  scratch().handoff_suspect = suspect;
 }
 
+// A child's proxy has no id.
 void pass_handoff_to(Thread& woken) {
-  if (!has_handoffs() || !current_thread().habits.owes_a_wait || !may_receive(woken)) return;
+  if (!may_have_handoff(current_thread()) || woken.id == 0) return;
   if (!receivers.contains(woken)) receivers.push_back(woken);
-  woken.habits.owes_a_wait = true;
+  woken.receiver.owes_a_wait = woken.receiver.is_proven = true;
 }
 
-void note_turn(Thread& thread, bool has_waited) {
-  Habits& habits = thread.habits;
+void note_turn(Thread& thread, TurnEnd end) {
+  Receiver& receiver = thread.receiver;
+  const bool naps = thread.state == Thread::State::kBlocked && is_a_nap(thread, thread.due());
+  if (end == TurnEnd::kBlocks && !naps) [[likely]] {
+    if (receiver.waits_in_a_row + receiver.work_since_spin != 0)
+      receiver.waits_in_a_row = receiver.work_since_spin = 0;
+    if (!receivers.contains(thread)) return;
+    thread.is_followed ? void(receiver.owes_a_wait = false) : remove(thread);
+    return end_round_if_all_have_waited();
+  }
+  const bool waited = has_waited(thread, end);
+  count_turn(receiver, waited);
+  if (naps) receiver.work_since_spin = 0;
+  const bool has_job = receiver.work_since_spin == kTurnsOfAJob;
   if (!receivers.contains(thread)) {
-    if (habits.is_restless && has_waited && may_receive(thread)) receivers.push_back(thread);
+    if (has_job || thread.id == 0) return;
+    receivers.push_back(thread);
+  }
+  if ((naps || is_back_at_its_wait(thread)) && !receiver.is_proven) receiver.is_proven = true;
+  if (!naps && is_back_at_its_wait(thread) && thread.idle_place != 0)
+    thread.idle_place = 0;  // this is its place
+  if (has_job && receiver.is_proven && (may_any_have_handoff() || thread.is_followed)) {
+    if (has_handoffs())
+      scratch().handoff_rounds = begin_round();  // turns that pass for waits must not add up
     return;
   }
-  if (habits.owes_a_wait && has_handoffs() && --scratch().handoff_turns == 0 && !take_more_turns(habits))
-    return forget_handoffs();
-  if (!habits.is_restless || (habits.spin_score == 0 && !has_handoffs())) remove(thread);
-  // Long work has many turns that pass for waits, which must not add up.
-  if (habits.is_restless && habits.spin_score == 0 && has_handoffs())
-    scratch().handoff_rounds = kMostStages + kSpareRounds;
-  if (has_waited && habits.owes_a_wait) habits.owes_a_wait = false;
+  if (has_job) remove(thread);
+  if (waited && receiver.owes_a_wait) receiver.owes_a_wait = false;
   end_round_if_all_have_waited();
 }
 
@@ -90,9 +143,7 @@ void forget_handoffs_of(Thread& thread) {
 void forget_handoffs() {
   scratch().handoff_rounds = 0;
   for (Thread& thread : receivers) {
-    if (!thread.habits.owes_a_wait && thread.state == Thread::State::kRunnable) continue;
-    thread.habits.passed_over_until = after(kRespite);
-    remove(thread);
+    if (thread.receiver.work_since_spin == kTurnsOfAJob) remove(thread);
   }
 }
 

@@ -1,8 +1,10 @@
 #include "posix/threads/requests.h"
 
+#include "posix/base/calls.h"
 #include "posix/threads/ending.h"
 #include "posix/threads/handoffs.h"
 #include "posix/threads/loose_ends.h"
+#include "posix/threads/neglect.h"
 #include "posix/threads/scheduler.h"
 
 namespace ccr::posix {
@@ -17,12 +19,9 @@ constexpr int kLooksThatAreAWait = 16;
 
 channel::Status& status() { return guest::shared().status; }
 
-void stop_neglecting() {
-  if (std::exchange(scratch().neglected_since, 0ns) != 0ns) status().neglects_clients.store(0);
-}
-
 void note_dealing_with_clients() {
-  stop_neglecting();
+  note_interest_in_clients();
+  scratch().has_unseen_input = false;
   scratch().others_serve |= !current_thread().has_request;
 }
 
@@ -31,26 +30,39 @@ bool is_a_client_to_blame() {
   return activity != channel::Status::kInTimer && is_clients_input(static_cast<EventKind>(activity));
 }
 
+// Those that sleep are followed as loose ends instead, so that other input goes on.
+void end_sleepers_requests() {
+  for (Thread& thread : all_threads()) {
+    if (thread.state == Thread::State::kBlocked && thread.awaited == Awaited::kTime) end_request(thread);
+  }
+}
+
 class Patience {
  public:
   bool lasts() {
     if (has_ended()) return false;
     const Time time = guest::monotonic_now();
+    if (scratch().others_serve) end_sleepers_requests();
     if (does_any_await(Awaited::kTime, true)) {
       runtime::put_off_hang();
       return time - began_ <= kLongestNap;
     }
-    if (!has_open_requests() || !has_busy_threads()) return false;
-    const Waiting input = runtime::later_input();
+    if (!has_open_requests()) return false;
     const bool others_can = can_others_serve(), is_behind_lock = does_any_await(Awaited::kLock, true);
-    // To commit would serve nobody. So this is left to the host, which takes it for a hang.
-    if (input == Waiting::kClient && !others_can && !is_behind_lock && is_a_client_to_blame()) return true;
+    const bool is_alone = !others_can && is_a_client_to_blame();
+    if (!has_busy_threads() && !(is_behind_lock && is_alone)) return false;
+    const bool does_any_wait =
+        is_behind_lock || runtime::later_input() != Waiting::kNothing || runtime::is_epoch_wanted();
+    // To commit would serve nobody. So this is left to the host, which takes it for a hang. Not so while the
+    // holder of its lock computes, since that is another's work.
+    if (does_any_wait && is_alone && !(is_behind_lock && has_busy_threads())) return true;
     runtime::put_off_hang();
     // Only for the first in line, or a lock that is held for long would cost each in turn the whole limit.
     if (is_behind_lock && !does_any_await(Awaited::kLock)) runs_since_ = time;
     const bool is_over =
         time - began_ >= runtime::hang_limit() || (others_can && time - runs_since_ >= kPatience);
-    return !is_over || (input == Waiting::kNothing && !runtime::is_epoch_wanted());
+    if (is_over && does_any_wait) report(Reason::kRequestOverdue);
+    return !is_over || !does_any_wait;
   }
 
  private:
@@ -82,12 +94,13 @@ void begin_request(Thread& thread, ConnectionId client) {
   thread.client = client;
   thread.has_replied = false;
   thread.looks = 0;
+  if (thread.receiver.waits_in_a_row != 0) thread.receiver.waits_in_a_row = 0;
 }
 
 void end_request(Thread& thread) {
   if (!std::exchange(thread.has_request, false)) return;
   --scratch().open_requests;
-  if (is_a_connection_to_blame()) note_handoff();
+  if (is_a_connection_to_blame()) note_handoff(runtime::suspect());
 }
 
 std::optional<Suspect> begin_turn(const Thread& thread) {
@@ -105,7 +118,8 @@ void end_turn(std::optional<Suspect> displaced) {
 }
 
 void take_request_of(ConnectionId client) {
-  stop_neglecting();
+  note_interest_in_clients();
+  scratch().has_unseen_input = false;
   begin_request(current_thread(), client);
   note_unanswered(client);
   runtime::blame(client);
@@ -142,7 +156,10 @@ void note_wait(Moment deadline) {
 void note_reply(ConnectionId to) {
   note_answered(to);
   note_answered(current_thread().client);
-  note_dealing_with_clients();
+  note_service();
+  scratch().others_serve |= !current_thread().has_request;
+  const ConnectionId before = std::exchange(scratch().replied_to, to);
+  scratch().replied_to_several |= before != kNoConnection && before != to;
   current_thread().has_replied = true;
 }
 
@@ -179,13 +196,6 @@ void end_all_requests() {
   for (Thread& thread : all_threads()) {
     if (thread.has_request) end_request(thread);
   }
-}
-
-// What has been committed cannot be undone, and may yet come to an end. So it is only reported.
-void watch_for_neglect(bool do_clients_wait) {
-  if (!do_clients_wait || !has_busy_threads() || does_any_await(Awaited::kClients)) return stop_neglecting();
-  if (scratch().neglected_since == 0ns) scratch().neglected_since = now();
-  if (now() - scratch().neglected_since > runtime::hang_limit()) status().neglects_clients.store(1);
 }
 
 }  // namespace ccr::posix

@@ -30,6 +30,5 @@ bool can_others_serve();   // than the threads that have a request
 void finish_requests();    // runs threads until none has one, or those who wait have waited long enough
 void run_without_input();  // for one slice, after a short nap if no thread is ready
 void end_all_requests();
-void watch_for_neglect(bool do_clients_wait);  // after a busy thread's turn
 
 }  // namespace ccr::posix

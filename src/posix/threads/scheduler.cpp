@@ -3,6 +3,7 @@
 #include "posix/threads/clocks.h"
 #include "posix/threads/handoffs.h"
 #include "posix/threads/loose_ends.h"
+#include "posix/threads/neglect.h"
 #include "posix/threads/requests.h"
 #include "posix/threads/spinning.h"
 
@@ -144,13 +145,16 @@ long block(Moment deadline, Awaited awaited) {
   self.awaited = awaited;
   note_wait(deadline);
   self.set(deadline);
+  if (awaited == Awaited::kLock) note_lock_waiters(+1);
   leave();
+  if (awaited == Awaited::kLock) note_lock_waiters(-1);
   self.set(kNever);
   return self.timed_out ? -ETIMEDOUT : 0;
 }
 
 void yield() {
   note_idle_call(IdleCall::kYield);
+  follow_yield();
   end_request(current_thread());
   if (has_scheduler()) wait_in(yielded);
 }

@@ -19,6 +19,7 @@ constexpr int kScoreOfASpin = 4, kHighestScore = 16;
 // A nap is a small share of the time since the last work, so a short wait on the clock stays exact.
 constexpr int kIdleTimePerNap = 16;
 constexpr Duration kShortestNap = 50us, kLongestNap = 250us;
+constexpr uint32_t kLargestCount = 1 << 26;  // between two samples
 
 Duration machine_time() { return guest::monotonic_now().time_since_epoch(); }
 
@@ -37,14 +38,47 @@ bool follows(uintptr_t instruction, std::string_view code) {
          std::string_view(reinterpret_cast<const char*>(instruction - code.size()), code.size()) == code;
 }
 
+uint64_t mix(uint64_t hash, uint64_t value) { return (std::rotl(hash, 29) ^ value) * 0x9e3779b97f4a7c15; }
+
+std::array<long, 15> general_of(const Registers& registers) {
+  const auto& [rdi, rsi, rdx, r10, r8, r9] = registers.arguments;
+  return {rdi,
+          rsi,
+          rdx,
+          r10,
+          r8,
+          r9,
+          registers.rax,
+          registers.rcx,
+          registers.r11,
+          registers.rbx,
+          registers.rbp,
+          registers.r12,
+          registers.r13,
+          registers.r14,
+          registers.r15};
+}
+
 uint32_t hash_of(const Registers& registers) {
-  uint64_t hash = registers.stack_pointer;
-  const auto add = [&hash](long value) { hash = (std::rotl(hash, 29) ^ value) * 0x9e3779b97f4a7c15; };
-  for (const long value : registers.arguments) add(value);
-  for (const long value : {registers.rax, registers.rcx, registers.r11, registers.rbx, registers.rbp,
-                           registers.r12, registers.r13, registers.r14, registers.r15})
-    add(value);
+  uint64_t hash = mix(registers.stack_pointer, scratch().vectors);
+  for (const long value : general_of(registers)) hash = mix(hash, value);
   return hash >> 32;
+}
+
+// Since it was last preempted at this instruction, no register has done anything but count up.
+bool note_counters(Thread& thread, const Registers& registers) {
+  Sample sample{
+      {static_cast<uintptr_t>(registers.instruction), static_cast<uintptr_t>(registers.stack_pointer)},
+      scratch().vectors};
+  std::ranges::copy(general_of(registers), sample.general.begin());
+  auto& samples = thread.samples_by_instruction;
+  const Sample before =
+      std::exchange(samples[(mix(0, sample.place.instruction) >> 32) % samples.size()], sample);
+  thread.sampled_at = sample.place;
+  return before.place == sample.place && before.vectors == sample.vectors &&
+         std::ranges::equal(before.general, sample.general, [](uint32_t earlier, uint32_t later) {
+           return later - earlier <= kLargestCount;
+         });
 }
 
 Duration turn_of(const Habits& habits) {
@@ -88,7 +122,7 @@ TurnWatch::~TurnWatch() {
   if (!is_restless) [[likely]] {
     scratch().epoch_has_work = true;
     scratch().idle_since = 0ns;
-    note_turn(thread_, true);
+    note_turn(thread_, TurnEnd::kBlocks);
     return;
   }
   habits.spin_score = std::clamp(habits.spin_score + (spins ? kScoreOfASpin : -1), 0, kHighestScore);
@@ -96,14 +130,16 @@ TurnWatch::~TurnWatch() {
   if (habits.spin_score == 0) scratch().epoch_has_work = true;
   // A computation with a deadline looks the same, and naps would make that twenty times as slow.
   if (habits.spin_score == 0 || guessed == Guess::kWatchesClock) scratch().idle_since = 0ns;
-  note_turn(thread_, spins);
+  const bool counts = scratch().was_sampled && scratch().sample_counts && began_ != 0ns &&
+                      runtime::written_pages() == written_pages_;
+  note_turn(thread_, spins ? TurnEnd::kSpins : counts ? TurnEnd::kCounts : TurnEnd::kWorks);
   if (!spins) return;
   habits.needs_timer |= is_slice_over();
   habits.has_spun_unasked |= !thread_.has_request;
   // One that a request has started or woken needs more proof. If its client has no answer, or nobody else
   // could serve, it may be hanging, which must be undone.
-  const bool is_used_to_it =
-      habits.has_spun_unasked || (habits.spin_score == kHighestScore && !runtime::is_starting());
+  const bool is_used_to_it = (habits.has_spun_unasked && is_back_at_its_wait(thread_)) ||
+                             (habits.spin_score == kHighestScore && !runtime::is_starting());
   if (thread_.has_request && is_used_to_it && !owes_answer(thread_) && can_others_serve())
     end_request(thread_);
 }
@@ -114,6 +150,15 @@ void on_turn_over(bool is_preempted) {
   if (scratch().real_timer != 0ns) set_real_timer(std::min<Duration>(2 * scratch().real_timer, 4ms));
 }
 
+void sample_vectors(const _libc_fpstate& state) {
+  uint64_t hash = 0;
+  for (const _libc_xmmreg& one : state._xmm) {
+    for (const uint64_t half : std::bit_cast<std::array<uint64_t, 2>>(one)) hash = mix(hash, half);
+  }
+  for (const _libc_fpxreg& one : state._st) hash = mix(hash, std::bit_cast<uint64_t>(one.significand));
+  scratch().vectors = hash >> 32;
+}
+
 // A loop that only reads has few states, so its registers come again.
 void sample_registers(const Registers& registers) {
   Habits& habits = current_thread().habits;
@@ -122,6 +167,7 @@ void sample_registers(const Registers& registers) {
   if (!repeats) habits.samples[habits.next_sample++ % std::size(habits.samples)] = sample;
   scratch().was_sampled = true;
   scratch().sample_spins = repeats || follows(registers.instruction, kPause);
+  scratch().sample_counts = note_counters(current_thread(), registers);
   scratch().sample_times =
       follows(registers.instruction, kReadCycles) || follows(registers.instruction, kReadCyclesAndCore);
 }

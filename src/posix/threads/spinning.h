@@ -3,6 +3,8 @@
 // naps. A wrong guess costs time, and never state that anybody has seen. journal/spinning.md has the reasons.
 #pragma once
 
+#include <sys/ucontext.h>
+
 #include "posix/threads/thread.h"
 
 namespace ccr::posix {
@@ -25,6 +27,8 @@ class TurnWatch {
 };
 
 void on_turn_over(bool is_preempted);  // in the handler of SIGALRM
+
+void sample_vectors(const _libc_fpstate& state);  // in the handler of a signal that preempts
 
 // For the current thread.
 void sample_registers(const Registers& registers);                    // as it is preempted

@@ -3,6 +3,7 @@
 
 #include <linux/futex.h>
 
+#include <array>
 #include <csignal>
 #include <optional>
 
@@ -39,13 +40,35 @@ struct Habits {
   bool is_restless = false;       // its last turn ended without a wait
   bool needs_timer = false;       // it has spun until it was preempted
   bool has_spun_unasked = false;  // with no request
-  bool owes_a_wait = false;       // see handoffs.h, for the two moments as well
   uint8_t spin_score = 0;
   uint8_t next_sample = 0;
   Duration turn{};
-  Moment passed_over_until{};
-  Moment turns_repaid_at{};
   uint32_t samples[8] = {};  // hashes of its registers, at its last preemptions
+};
+
+// Where a thread is in its program.
+struct Position {
+  uintptr_t instruction = 0;
+  uintptr_t stack_pointer = 0;
+
+  bool operator==(const Position&) const = default;
+};
+
+// What handoffs.h keeps of a thread.
+struct Receiver {
+  bool owes_a_wait = false;
+  bool is_proven = false;  // it has been seen to wait, so whatever else it does was handed to it
+  uint8_t waits_in_a_row = 0;
+  uint8_t work_since_spin = 0;  // in turns
+  Position loop_begin;          // these two are of a loop in which it waits and counts
+  uintptr_t loop_end = 0;
+};
+
+// The registers of a thread at one preemption. Their lower halves will do.
+struct Sample {
+  Position place;
+  uint32_t vectors = 0;  // a hash
+  std::array<uint32_t, 15> general{};
 };
 
 struct Thread final : Allocated, Alarm {
@@ -72,7 +95,11 @@ struct Thread final : Allocated, Alarm {
   uint64_t timely_input_end = 0;  // once its wait for clients is due: where the input ended then
   Duration cpu_time{};
   Link<Thread> in_receivers;
+  Receiver receiver;
   Habits habits;
+
+  Position sampled_at;  // last
+  std::array<Sample, 8> samples_by_instruction;
 
   int id = 0;
   int64_t ticks = 0;

@@ -13,6 +13,7 @@ void note(const std::string& text);
 long note_result(const char* call, long result);  // with errno, if it is -1
 void linger();                                    // a guest fails over here
 int client();                                     // the connection that asked for the case, in a guest
+const char* argument(int number);                 // of the program
 std::string hear();                               // its next line
 
 std::string take(int fd, size_t most = 100);  // what one read gives, or its error

@@ -73,6 +73,7 @@ std::string answer(const std::string& line) {
   while (verb == "quit_when_full") {
     if (void* volatile value = malloc(kValueSize); value == nullptr) std::exit(0);
   }
+  for (static std::mutex book; verb == "deadlock";) book.lock();
   if (verb == "put") add_value();
   if (verb == "later") job = rest;
   if (verb == "write") std::ofstream(rest) << "own";
@@ -233,6 +234,14 @@ CASE(abort_under_the_lock) {
   contended.lock();
   report_and_abort();
 }
+
+CASE(spin_under_the_lock) {
+  const std::lock_guard lock(contended);
+  write(client(), "locked", 6);
+  for (volatile uint64_t value = 1;;) value = value * 6364136223846793005U + 1;
+}
+
+CASE(pass_the_lock) { const std::lock_guard lock(contended); }
 
 CASE(calloc_for_ever) {
   std::thread([] {

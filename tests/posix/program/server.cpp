@@ -14,6 +14,7 @@ namespace {
 
 constexpr uint16_t kPort = 7000;
 
+char** arguments;
 thread_local std::string notes;
 thread_local int connection = -1;
 
@@ -65,6 +66,8 @@ void linger() {
   hear();
 }
 
+const char* argument(int number) { return arguments[number]; }
+
 int client() { return connection; }
 
 std::string take(int fd, size_t most) {
@@ -82,6 +85,7 @@ int events_of(int fd) {
 }  // namespace cases
 
 int main(int argc, char** argv) {
+  cases::arguments = argv;
   if (argc > 1) {
     const std::string notes = cases::run(argv[1]);
     return write(STDOUT_FILENO, notes.data(), notes.size()) < 0;
