@@ -20,9 +20,11 @@ The layer knows which files the old program left, and which of those the new one
 |---|---|---|
 | None of them | 10 s, then a doubt | 3 s, then a doubt |
 | Some | 10 s, then a doubt | 1 s |
-| All, or there are none | 3 s | 0.1 s |
+| All | 3 s, then a doubt if it has yet to listen | 0.1 s |
 
-A sleep that would end after the limit is not waited for. A wait for a peer cannot be, and is a doubt in the same cases. So a long load is followed for as long as it gets on, within `--timeout`, and a server whose threads all wait properly pauses no longer than before.
+A sleep that would end after the limit is not waited for. A wait for a peer cannot be, and is a doubt in the same cases. So is a dial that blocks its thread, unless all files are read and another thread awaits clients.
+The first version cleared any program that had read all its files. A model tester beat that with one that reads its journal into a buffer, and dials before it replays that (bug 13315).
+A long load is followed for as long as it gets on, within `--timeout`, and a server whose threads all wait properly pauses no longer than before.
 
 A spinner counts as a sleeper, and not as a thread that has waited. The scheduler's guess of a spin is weaker during a start, since no tracker counts written pages yet.
 
@@ -32,5 +34,5 @@ A spinner counts as a sleeper, and not as a thread that has waited. The schedule
 
 ## What is left
 
-- A server that listens, has read one of its files, and goes on loading only after a sleep of over a second, a peer's answer or a client's request. From outside it equals one that has loaded all that it needs.
+- A server that listens, has read one of its files, and goes on loading only after a sleep of over a second, a peer's answer to its event loop, or a client's request. From outside it equals one that has loaded all that it needs.
 - A host of 0.6.0 does not know the new doubts, though it sees each failure within the longer start. A program that 0.6.0 linked starts as it did.

@@ -123,6 +123,8 @@ def test_a_restart_awaits_a_load_that_comes_late(scope, cluster, binaries):
         ("load_after_a_long_sleep", "read none of the old program's files"),
         ("load_after_many_refusals", "cannot start a program"),
         ("load_after_a_dial", "read none of the old program's files"),
+        ("replay_after_a_dial", "wait for a peer"),
+        ("listen_and_replay_after_a_dial", "wait for a peer"),
     ]:
         assert words in expect(cluster, 1, "upgrade", "app", "--restart", "--", program, case)
     assert notes(client, "replay") == ["'its own'"]

@@ -55,6 +55,17 @@ bool has_loaded_nothing() { return load_progress().files != 0 && load_progress()
 bool has_loaded_all() { return load_progress().loaded == load_progress().files; }
 bool has_yet_to_listen() { return load_progress().must_listen && !has_listener(); }
 
+// A thread that is stuck in a dial may go on to load. That it has read every file clears it only if another
+// is there for clients, since what is read may not be used yet.
+bool may_load_after_dial() {
+  const size_t dials = ClientStream::count_blocking_dials();
+  if (dials == 0 || !has_loaded_all()) return dials != 0;
+  size_t on_sockets = 0;
+  for (const Thread& thread : all_threads())
+    on_sockets += thread.state == Thread::State::kBlocked && thread.awaited == Awaited::kClients ? 1 : 0;
+  return load_progress().must_listen && is_idle() && on_sockets <= dials;
+}
+
 // Since it last read a file that it was left, or took more memory. A server may sleep, spin or compute for
 // good, and its clients wait meanwhile.
 Duration patience_with(Activity activity) {
@@ -80,12 +91,13 @@ void await_load() {
     least_free = std::min(least_free, runtime::free_bytes());
     reads = load_progress().reads;
   }
-  if (has_loaded_all() || (activity == Activity::kNone && !ClientStream::does_any_await_peer())) return;
+  if (load_progress().files == 0 || (activity == Activity::kNone && !ClientStream::does_any_await_peer()))
+    return;
   if (has_loaded_nothing()) {
     doubt(channel::UnfinishedStart::kHasReadNothing);
-  } else if (has_yet_to_listen()) {
+  } else if (has_yet_to_listen() || may_load_after_dial()) {
     doubt(channel::UnfinishedStart::kHasNotListened);
-  } else if (activity == Activity::kWorks) {
+  } else if (activity == Activity::kWorks && !has_loaded_all()) {
     doubt(channel::UnfinishedStart::kComputes);
   }
 }

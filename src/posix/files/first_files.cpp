@@ -78,7 +78,8 @@ void import_mode(std::string_view path, ByteView bytes) {
 }
 
 void await_load(const String& path, Node& node) {
-  for (const auto& [name, entry] : node.entries) await_load(path.empty() ? name : path + '/' + name, *entry);
+  for (const auto& [name, entry] : node.entries)
+    await_load(path.empty() ? name : (path + '/').append(name), *entry);
   if (!S_ISREG(node.mode) || node.contents.size() == 0 || node.is_zone || path.starts_with("proc/self/") ||
       is_as_given(path, node))
     return;

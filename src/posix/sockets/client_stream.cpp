@@ -100,6 +100,12 @@ bool ClientStream::does_any_await_peer() {
       *open_streams, [](const auto& one) { return one.second->spoke_last_ || !one.second->is_connected_; });
 }
 
+size_t ClientStream::count_blocking_dials() {
+  return std::ranges::count_if(*open_streams, [](const auto& one) {
+    return (one.second->spoke_last_ || !one.second->is_connected_) && one.second->socket_.is_blocking();
+  });
+}
+
 void ClientStream::close_all() {
   while (!open_streams->empty()) {
     ClientStream& stream = *open_streams->begin()->second;

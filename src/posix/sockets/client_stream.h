@@ -19,7 +19,8 @@ class ClientStream final : public Stream {
   static void on_closed(ccr_conn connection, uint32_t dial_error);
   static void on_aborted(ccr_conn connection);
   static bool is_any_unread() { return !with_input_.empty(); }
-  static bool does_any_await_peer();  // that it has dialled
+  static bool does_any_await_peer();     // that it has dialled
+  static size_t count_blocking_dials();  // those of them on which a call would wait
   static void close_all();
   static void turn_away(ccr_conn connection);  // by a reset
 

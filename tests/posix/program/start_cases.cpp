@@ -48,16 +48,28 @@ CASE(load_after_many_refusals) {
   for (uint16_t port = 100; port < 400; ++port) {
     const sockaddr_in unlisted{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
     const int fd = socket(AF_INET, SOCK_STREAM, 0);
-    connect(fd, reinterpret_cast<const sockaddr*>(&unlisted), sizeof unlisted);
+    SHOW(connect(fd, reinterpret_cast<const sockaddr*>(&unlisted), sizeof unlisted));
     close(fd);
   }
   listen_beside([] {});
 }
 
-CASE(load_after_a_dial) {
+void dial_and_fail_to_load() {
   const sockaddr_in peer{AF_INET, htons(9), {htonl(INADDR_LOOPBACK)}};
-  connect(socket(AF_INET, SOCK_STREAM, 0), reinterpret_cast<const sockaddr*>(&peer), sizeof peer);
+  SHOW(connect(socket(AF_INET, SOCK_STREAM, 0), reinterpret_cast<const sockaddr*>(&peer), sizeof peer));
   fail_to_load();
+}
+
+CASE(load_after_a_dial) { dial_and_fail_to_load(); }
+
+CASE(replay_after_a_dial) {
+  take(open("journal", O_RDONLY));
+  dial_and_fail_to_load();
+}
+
+CASE(listen_and_replay_after_a_dial) {
+  listen(socket(AF_INET, SOCK_STREAM, 0), 1);
+  run_replay_after_a_dial();
 }
 
 }  // namespace
