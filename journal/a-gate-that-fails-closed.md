@@ -47,7 +47,14 @@ The old name is still taken if it is free. It counts only beside a filter of 0.6
 
 ## What it costs
 
-Each packet passes one more filter, and has its numbers turned.
+These are the filters' µs for a request of `Measurement.DISABLED_CostOfARequest`, by the kernel's BPF statistics. The runs alternated, on four cores of a crowded virtual machine, so only their ratio says much.
+
+| | Leaving | Arriving | All, in each of three runs |
+|---|--:|--:|---|
+| 0.6.0 | 2.2 | 2.0 | 3.5, 4.6, 4.5 |
+| Now | 2.0 | 2.8 | 5.1, 5.1, 5.0 |
+
+That is 12% more by the medians. The prototype took 15% more on a quieter machine, 1.96 µs against 1.70. The primary's own CPU time differed by less than the noise. Neither figure has the canary's filter, which passes a client's packet on at once.
 
 Loading a filter takes about 280 ms of CPU, against 130. A standby does that ahead of time.
 

@@ -142,7 +142,7 @@ CCR_GATE_FUNCTION int mark_urgent_byte(struct Gate* gate, const struct Header* h
   if (seq - ack_limit > kWindowBytes || !fits_output(gate, header->ack)) return 0;
   CCR_SHARED(gate->has_had_urgent) = 1;
   const __u32 mark = urgent_mark_of(seq);
-  for (int i = 0; i < kUrgentSlots; ++i) {
+  for (int i = 0; i < kUrgentSlots; ++i) {  // NOLINT(modernize-loop-convert): this is C
     const __u32 former = __sync_val_compare_and_swap(&gate->urgent_marks[i], 0, mark);
     if (former == 0 || former == mark) return 1;
   }
