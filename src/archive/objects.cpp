@@ -7,6 +7,7 @@
 #include "base/json.h"
 #include "codec/compress.h"
 #include "net/frame.h"
+#include "protocol/record/current_spec.h"
 
 namespace ccr::archive {
 
@@ -15,7 +16,7 @@ using protocol::Entry;
 CCR_JSON_FIELDS(Moment, object, run, era, index, epoch, time)
 CCR_JSON_FIELDS(Setback, object, index, from, to)
 CCR_JSON_FIELDS(Settings, conversion, cpu_features, fixed_epoch_ns, hang_limit_ns, client_buffer_bytes,
-                destinations)
+                destinations, all)
 CCR_JSON_FIELDS(LogHeader, number, previous, owner, former_owners, claims, is_handed_over, workload,
                 generation, run, run_start, cause, repeats, era, conversion, before, after, log_bytes, moment,
                 pieces, nonce, whole_until, setbacks, age_us, settings, settings_version, halted_at,
@@ -49,6 +50,10 @@ void compress_entries(std::span<const Entry> entries, Bytes& out) {
 
 void Settings::apply_to(protocol::Spec& spec) const {
   if (spec.conversion != conversion) return;
+  if (all) {
+    const protocol::Spec base = std::exchange(spec, with_image_of(spec, *all));
+    std::tie(spec.id, spec.name) = std::tie(base.id, base.name);
+  }
   spec.cpu_features = cpu_features;
   spec.fixed_epoch_ns = fixed_epoch_ns;
   spec.hang_limit_ns = hang_limit_ns;
@@ -59,8 +64,9 @@ void Settings::apply_to(protocol::Spec& spec) const {
 void LogHeader::take_settings(const protocol::Record& record) {
   const protocol::Spec& spec = record.spec;
   publishes |= !spec.publications.empty();
-  const Settings now{spec.conversion,    spec.cpu_features,        spec.fixed_epoch_ns,
-                     spec.hang_limit_ns, spec.client_buffer_bytes, spec.destinations};
+  Settings now{spec.conversion,    spec.cpu_features,        spec.fixed_epoch_ns,
+               spec.hang_limit_ns, spec.client_buffer_bytes, spec.destinations};
+  now.all.emplace(spec).argv.clear();
   if (settings == now || spec.conversion != conversion || record.version <= settings_version) return;
   settings = now;
   settings_version = record.version;

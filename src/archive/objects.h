@@ -43,6 +43,7 @@ struct Settings {
   uint64_t hang_limit_ns = 0;
   uint64_t client_buffer_bytes = 0;
   std::vector<std::string> destinations;
+  std::optional<protocol::Spec> all{};  // but `argv`; 0.6.0 reads and writes only the above
 
   void apply_to(protocol::Spec& spec) const;  // unless that is of another era
   bool operator==(const Settings&) const = default;

@@ -125,6 +125,17 @@ Case make_case(const Cluster& cluster, const protocol::Spec& spec, const Lookup*
   return found;
 }
 
+// Or `ccr delete` of that name, or `ccr apply --prune`, would destroy the workload whose id it is.
+Result<> check_name(const Case& found) {
+  if (!found.evidence.lacks_proof) return {};
+  for (const protocol::Record* record : found.evidence.hosts_records()) {
+    if (record->spec.name == found.spec.name || record->version == 0) continue;
+    return fail("etcd's record of {0} has the id of {1}, and is forged: delete the key /ccr/workloads/{0}",
+                found.spec.name, record->spec.name);
+  }
+  return {};
+}
+
 }  // namespace
 
 std::string Case::describe() const {
@@ -144,7 +155,7 @@ Result<std::vector<Case>> gather_cases(const Cluster& cluster) {
   std::vector<Case> cases;
   cases.reserve(listing.readable.size());
   for (const Lookup& stored : listing.readable)
-    cases.push_back(make_case(cluster, stored.record.spec, &stored, answers));
+    CCR_TRY(check_name(cases.emplace_back(make_case(cluster, stored.record.spec, &stored, answers))));
   for (const auto& [id, copy] : unlisted_workloads(listing, answers.survey)) {
     if (CCR_TRY(cluster.directory->is_deleted(id))) continue;
     Case& found = cases.emplace_back(make_case(cluster, copy.record.spec, nullptr, answers));

@@ -62,6 +62,7 @@ class PrimaryDriver final : private Driver {
   bool has_crashed_lately(Time now) const;
 
  private:
+  void follow_recorded_address();
   protocol::Primary* primary() { return node_ ? node_->primary() : nullptr; }
   Time serve(Time now, Time earliest);
   void read_address(Time now);
@@ -91,6 +92,7 @@ class PrimaryDriver final : private Driver {
   std::string upgrade_stage_;
   Time upgrade_blamed_until_{};
   std::optional<AddressServer> address_;  // if its workload has one
+  uint64_t address_id_ = spec_.address_id;
   Publisher publisher_{note};
   bool has_messages_ = false;  // since the last step
   std::optional<Time> last_crash_;

@@ -124,6 +124,9 @@ Result<Lookup> check_provenance(const Inquirer& inquirer, Result<Lookup> stored,
     CCR_TRY(inquiry.check_secret());
     stored->awaited = inquiry.is_deleted() ? std::vector<std::string>() : awaited_by(inquiry, doubted);
     const std::optional<Record>& latest = inquiry.latest();
+    if (latest && latest->spec.name != doubted.spec.name)
+      return fail("etcd's record of {0} has the id of {1}, and is forged: delete the key /ccr/workloads/{0}",
+                  doubted.spec.name, latest->spec.name);
     if (inquiry.is_deleted() || !stored->awaited.empty() || !latest) {
       stored->state = inquiry.is_deleted() ? Lookup::State::kDeleted : Lookup::State::kUnsealed;
       break;

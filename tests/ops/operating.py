@@ -1,6 +1,8 @@
 """What several of these tests do to a cluster."""
 
 import ctypes
+import hmac
+import json
 import os
 import signal
 import socket
@@ -79,6 +81,17 @@ def expect(cluster, code, *words):
 
 def etcdctl(cluster, *words):
     return run(["env", "ETCDCTL_API=3", "etcdctl", "--endpoints", cluster.control.etcd, *words])
+
+
+def put_first_record(cluster, record, has_proof=True):
+    """Writes it to etcd as a new workload's, which no notary has seen. A host would add the proof."""
+    record.update(version=1, term=1, replicas=[], lagging=[], sealers=record["notaries"], floor={})
+    stored = {"format": 2, "order": f"{record['spec']['id']:016x}-{0:020}-{1:020}", "value": record}
+    text = json.dumps(stored, separators=(",", ":"))
+    key = hmac.digest(Path(cluster.control.secret_file).read_bytes(), b"ccr datagram key", "sha256")
+    proof = hmac.digest(key, f"ccr record {text[:-1]}".encode(), "sha256")[:16].hex()
+    value = f'{text[:-1]},"proof":"{proof}"}}' if has_proof else text
+    etcdctl(cluster, "put", f"/ccr/workloads/{record['spec']['name']}", value)
 
 
 @contextmanager

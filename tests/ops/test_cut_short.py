@@ -5,7 +5,7 @@ import signal
 
 from harness.processes import Process
 from harness.scope import wait_for
-from operating import Client, checked_load, create, etcdctl, expect, signal_host
+from operating import Client, checked_load, create, etcdctl, expect, put_first_record, signal_host
 
 
 def leave_only_a_record(cluster, name):
@@ -13,9 +13,7 @@ def leave_only_a_record(cluster, name):
     record = json.loads(etcdctl(cluster, "get", "--print-value-only", f"/ccr/workloads/{name}"))["value"]
     expect(cluster, 0, "delete", name, "--yes")
     record["spec"]["id"] ^= 1
-    record.update(version=1, term=1, replicas=[], lagging=[], sealers=record["notaries"], floor={})
-    stored = {"format": 2, "order": f"{record['spec']['id']:016x}-{0:020}-{1:020}", "value": record}
-    etcdctl(cluster, "put", f"/ccr/workloads/{name}", json.dumps(stored, separators=(",", ":")))
+    put_first_record(cluster, record)
 
 
 def test_apply_finishes_a_create_that_left_only_a_record(scope, cluster, tmp_path):
@@ -27,6 +25,17 @@ def test_apply_finishes_a_create_that_left_only_a_record(scope, cluster, tmp_pat
     assert cluster.control.status()["kv"]["state"] == "down"
     expect(cluster, 0, "apply", fleet)
     assert Client(scope, port).ask("INCR n") == ":1"
+
+
+def test_a_forged_record_with_anothers_id_gets_nothing_deleted(scope, cluster, binaries):
+    """Bug 14201."""
+    client = Client(scope, create(cluster, "kv", binaries / "ccr-kv"))
+    record = json.loads(etcdctl(cluster, "get", "--print-value-only", "/ccr/workloads/kv"))["value"]
+    record["spec"].update(name="ghost")
+    for notaries in record["notaries"], [{"host": "nowhere", "address": "127.0.0.1:1", "disk": 1}]:
+        put_first_record(cluster, record | {"notaries": notaries}, has_proof=False)
+        assert "has the id of kv" in expect(cluster, 1, "delete", "ghost", "--yes")
+    assert client.ask("INCR n") == ":1"
 
 
 def test_a_gateways_successor_outwaits_a_stale_listing(scope, cluster, tmp_path):

@@ -6,7 +6,7 @@ import re
 from archiving import outcome
 from harness.processes import Process, run
 from harness.scope import wait_for
-from operating import Client, etcdctl
+from operating import Client, etcdctl, put_first_record
 
 
 def test_a_take_over_that_left_only_a_record_can_be_run_again(scope, binaries, tmp_path, cluster):
@@ -25,9 +25,7 @@ def test_a_take_over_that_left_only_a_record_can_be_run_again(scope, binaries, t
 
     # As if its host had made the record, and lost power before it had a witness.
     owner = record["spec"]["id"] = int(re.search(rb'"owner":(\d+)', claim.read_bytes())[1])
-    record.update(version=1, term=1, replicas=[], lagging=[], sealers=record["notaries"], floor={})
-    stored = {"format": 2, "order": f"{owner:016x}-{0:020}-{1:020}", "value": record}
-    etcdctl(cluster, "put", "/ccr/workloads/book", json.dumps(stored, separators=(",", ":")))
+    put_first_record(cluster, record)
     etcdctl(cluster, "del", f"/ccr/claimants/{owner:016x}")
 
     done = outcome(take_over)

@@ -16,19 +16,21 @@ void ccr_on_save(void) {}
 void ccr_on_load(int argc, char** argv) {}
 void ccr_on_data(ccr_conn conn, const void* data, size_t size) {
   char line[16];
-  ccr_send(conn, line, snprintf(line, sizeof line, "%d\n", ccr_port(conn)));
+  ccr_send(conn, line, snprintf(line, sizeof line, "%d\n", PORT));
 }
 """
 
 
 def test_a_connection_keeps_its_port_through_an_upgrade(scope, cluster, build):  # noqa: F811
-    """Bug 10309."""
-    teller = build("cc teller.c -o program $(pkg-config --cflags --libs ccr-guest)", {"teller.c": TELLER})
-    public, admin = create(cluster, "app", teller), cluster.workload_ports[-1]
+    """Bug 10309. A guest that asks for ports saves them all, so only the second version does."""
+    link = "cc teller.c $(pkg-config --cflags --libs ccr-guest)"
+    script = f"{link} -DPORT=0 -o first; {link} '-DPORT=ccr_port(conn)' -o program"
+    teller = build(script, {"teller.c": TELLER})
+    public, admin = create(cluster, "app", teller.with_name("first")), cluster.workload_ports[-1]
     client = Client(scope, public)
-    assert client.ask("?") == str(public)
+    assert client.ask("?") == "0"
     expect(cluster, 0, "set", "app", "--port", admin, "--port", public)
-    expect(cluster, 0, "upgrade", "app", "--", teller, "second")
+    expect(cluster, 0, "upgrade", "app", "--", teller)
     assert client.ask("?") == str(public)
 
 

@@ -8,7 +8,7 @@ import pytest
 from harness.control import Workload
 from harness.counters import Counters
 from harness.network import Segment, ip_of
-from harness.processes import program, run
+from harness.processes import Process, program, run
 from harness.scope import Failure, wait_for
 
 PORT = 9000
@@ -130,6 +130,21 @@ def test_an_upgrade_keeps_a_witness_outside(start_cluster):
     ccr(cluster, "set", "kv", "--survive", "host")
     await_row(cluster, "a home witness", lambda row: "host0" in row["witnesses"])
     clients.take_waits(PATIENCE)
+
+
+def test_a_restore_survives_a_rack_unless_it_is_told_otherwise(start_cluster, tmp_path):
+    """Bug 10301. The archive's base is from before the setting."""
+    cluster = start(start_cluster, hosts=6)
+    create(cluster)
+    archive = cluster.control.command("archive", "kv", "--to", tmp_path)
+    archiver = Process(cluster.scope, "archiver", archive, tmp_path)
+    await_row(cluster, "a base", lambda row: any(tmp_path.glob("kv/bases/*")))
+    ccr(cluster, "set", "kv", "--survive", "rack")
+    ccr(cluster, "archive", "kv", "--to", tmp_path, "--hand-over")
+    archiver.kill()
+    for name, port, flags in ("rack", PORT + 1, []), ("host", PORT + 2, ["--survive=host"]):
+        ccr(cluster, "create", name, f"--port={port}", "--from", tmp_path / "kv", *flags)
+        assert cluster.status()[name]["settings"]["survive"] == name
 
 
 def test_notaries_spread_once_there_are_three_racks(start_cluster):
