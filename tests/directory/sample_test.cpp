@@ -11,7 +11,9 @@
 
 #include "directory/dry_runs.h"
 #include "directory/etcd.h"
+#include "directory/founding.h"
 #include "directory/keys.h"
+#include "directory/own_drain.h"
 #include "directory/registration.h"
 #include "protocol/record/legacy.h"
 #include "tests/directory/records.h"
@@ -44,6 +46,14 @@ class EtcdSample : public ::testing::Test {
     }
     ASSERT_FALSE(stored.empty()) << prefix;
     for (const Json& change : Json::diff(stored, read)) EXPECT_EQ(change.at("op"), "add") << prefix << change;
+  }
+
+  void save() const {
+    std::filesystem::create_directory(CCR_SAMPLES "/etcd-new");
+    std::ofstream file(CCR_SAMPLES "/etcd-new/keys.txt");
+    const directory::TxnResult all = must(directory_.etcd().read({directory::txn::get_prefix("/ccr/")}));
+    for (const directory::KeyValue& entry : all.ranges[0].entries)
+      file << entry.key << '\n' << entry.value << '\n';
   }
 
   std::unique_ptr<directory::Directory> with_secret(const std::string& secret) const {
@@ -105,6 +115,16 @@ TEST_F(EtcdSample, RecordsWithRacksAndAnAddressOpenWholeAndCanBeSwapped) {
   for (const protocol::Record& record : records) must(directory_.remove(record.spec));
   const Json copies = directory::txn::get_prefix(keys::kRackRecords);
   EXPECT_TRUE(must(directory_.etcd().read({copies})).ranges.at(0).entries.empty());
+}
+
+TEST_F(EtcdSample, AProofHoldsUnderItsOwnSecretAlone) {
+  load("etcd-v3-proof");
+  EXPECT_TRUE(must(is_founded(directory_)));
+  EXPECT_TRUE(must(directory::OwnDrain(directory_, "host1", {}).read()));
+  const protocol::Lookup book = must(with_secret(kSecret)->lookup("book", 1));
+  expect_whole(keys::kWorkloads, std::vector{book.record});
+  EXPECT_FALSE(book.lacks_proof);
+  EXPECT_TRUE(must(with_secret("the secret of another cluster")->lookup("book", 1)).lacks_proof);
 }
 
 TEST_F(EtcdSample, TheAdditionsOpenWhole) {
@@ -199,7 +219,14 @@ protocol::Record record_with_every_addition() {
   return record;
 }
 
-// Writes tests/samples/etcd-new.
+// These write tests/samples/etcd-new.
+TEST_F(EtcdSample, DISABLED_WriteWithAProof) {
+  must(found_cluster(directory_));
+  must(directory_.set_draining("host1", true));
+  must(with_secret(kSecret)->create(notarised(record_of("book", 1, 9000), 0, 1)));
+  save();
+}
+
 TEST_F(EtcdSample, DISABLED_Write) {
   protocol::Lookup book = must(directory_.create(record_with_every_addition()));
   for (int swaps = 0; swaps < 40; ++swaps)
@@ -223,11 +250,7 @@ TEST_F(EtcdSample, DISABLED_Write) {
   gateway.machine = "other";
   const auto namesake = must(directory::Registration::start(*fresh, gateway, {}, {}, true));
 
-  std::filesystem::create_directory(CCR_SAMPLES "/etcd-new");
-  std::ofstream file(CCR_SAMPLES "/etcd-new/keys.txt");
-  const directory::TxnResult all = must(fresh->etcd().read({directory::txn::get_prefix("/ccr/")}));
-  for (const directory::KeyValue& entry : all.ranges[0].entries)
-    file << entry.key << '\n' << entry.value << '\n';
+  save();
 }
 
 }  // namespace
