@@ -15,7 +15,7 @@ None of these has been shown to lose a reply or to give a wrong one. Each goes o
 | No restore within 30 s | Once, in `test_a_witness_that_restored_on_its_own_host…`, at a load of 120 | [Four notaries would explain it](crowds.md#a-restore-that-never-came), but only if the fifth host was silent for the whole test |
 | The black-box check "replicas are kept" fails | In one run of twelve of a link that collapses | An idle neighbour [sends no reminder](link-sharing.md#a-collapse-is-no-cut), or the way back is full too. The replica steps aside, and lags until [its backlog has crossed](bugs/bug-311-guest-outruns-a-laggard.md) |
 | A witness's host keeps over 12 MiB after its load has ended | Once, in `test_a_witness_shrinks_after_its_merges` | A link's large queues, which are now returned. It was not reproduced |
-| An archive names a gap, though no reply is missing | Once, in a rolling upgrade, while four hosts ran 0.5.0. No logs were kept | The first build of 0.5.0 keeps no prelude of a fill (bug 883), so entries without output can be missing |
+| An archive names a gap, though no reply is missing | Once, in a rolling upgrade, while four hosts ran 0.5.0. No logs were kept | The first build of 0.5.0 keeps no prelude of a fill (bug 883), so entries without output can be missing. A prelude also ends with its host's process ([holes in an archive](archive-holes.md#what-is-left)) |
 | `recover --as` refuses unless three hosts have room for a witness | While hosts were gone | It shares `create`'s check, which its dry run lacks |
 | Six silent deaths at once, and no takeover in 60 s while they stayed down | Once, in `bench/rack --burst --in-bursts --fault silent:6` | Three of a workload's five notaries were among them, in a cluster of one rack |
 | A wait of 10.6 s, and a needless failover | Once, in `bench/rack --guests 20 --burst --in-bursts --fault kill`, with 11% of the CPU stolen | Overload: its bursts with no death had a p99 of 1.6 s. No logs were kept |
@@ -62,7 +62,6 @@ None of these has been shown to lose a reply or to give a wrong one. Each goes o
 - `-Wl,--exclude-libs,libstdc++.a` leaves a program without a guest.
 - A `create` while the only other disk is away waits until it is back, but blames "no host has room for a witness", and `doctor` calls the cluster one of a single disk.
 - If a witness's folder was moved to the other witness's disk, and its host cannot reach etcd, only the primary that named its restart knows. A successor counts two disks until that host is listed ([bug 7103](bugs/bug-7103-unlisted-host-counts-as-a-second-disk.md)).
-- A retired host stays in `known-hosts` for good, so an archiver that lacks log waits for it too, until `--accept-gap` or half a log limit.
 - `verify` compares only memory, so a replica whose held output differs passes.
 - A primary that was long cut off from its replicas, and goes on with no takeover, notices a gateway's death only 5 s later.
 - A gateway that is over 256 MiB behind, and still takes output, paces the guest for everybody.

@@ -121,3 +121,20 @@ To refuse both is to refuse every server that drops anything which a client has 
 
 **What the proof leaves out** is a save or a load that is partial because of ccr: for lack of memory, room or a call, or because the start was cut short. Those are noticed, and need force. Looking for more of them found [bugs 10802 and 13302](when-a-start-ends.md), 13301, 13308 and 13309.
 An operator who knows the program can still compare: restore a backup under another name with the new program, and ask it.
+
+## 10401: an archive that has gone back
+
+**The argument.** Take two histories that agree up to some object of the archive. In one the old site then stops. In the other it serves on, and the store later loses all newer objects. The store has the same bytes in both, and the right outcome differs. So no reader that has only the store can be right in both.
+
+It must ask something that did not go back with the store.
+
+| Attempt | Verdict |
+|---|---|
+| Ask the old hosts, at the addresses in the archive | **Built** for a take-over without force. It needs their secret, and one of their copies |
+| Hosts answer anybody who shows a token from the archive | It opens each host to a site without its secret, and fails for hosts that are gone, which is when an archive is used |
+| The hand-over prints a token, which the take-over needs | It moves the check to the operator, who may pass the old token as well as the old store. The mark's age, which is now printed, tells the same |
+| A take-back removes an object that the take-over needs | A rollback brings it back |
+| Copies of the newest objects, or a second store | They go back together, or it is [a second archive](../docs/archive.md#keeping-one), which one may keep already |
+| Refuse whenever the hosts cannot be asked | Two sites with their own secrets could move only by force, which would then mean nothing |
+
+A plain restore names its moment, and promises no more. What is left is a take-over whose old hosts cannot be asked, and `tests/open_bugs` has its script.

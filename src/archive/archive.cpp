@@ -225,19 +225,39 @@ Result<LogObject> Archive::read(Number number) const {
   return object;
 }
 
+tl::unexpected<Error> Archive::cannot_keep_writers_apart() const {
+  return fail(
+      "the server of {} ignores If-None-Match on writes that overlap, so it cannot keep two writers apart; "
+      "once "
+      "that is mended, remove {} in it and beside it",
+      url_, kCaughtName);
+}
+
+// This rests on no condition: of two winners, the one that looks later sees the other.
+Result<> Archive::check_sole_winner(const LogHeader& claim) const {
+  const std::string start = fmt::format("winners/{:012}-", claim.number);
+  Result<> noted = store_->create(fmt::format("{}{:016x}", start, claim.owner), as_bytes(start));
+  if (!noted && noted.error().code != EEXIST) return noted;
+  if (CCR_TRY(stamps(start, start + "~")).size() == 1) return {};
+  *keeps_writers_apart_ = false;
+  const Result<> marked = store_->create(kCaughtName, as_bytes(kCaughtText));
+  return fail("another site has won the same claim, since {}{}", cannot_keep_writers_apart().value().message,
+              marked || marked.error().code == EEXIST ? "" : "; " + marked.error().message);
+}
+
 // Some servers ignore the condition of a write, or look at it only as the write begins. Two writers would
 // then both succeed.
 Result<> Archive::check_conditional_writes() const {
   if (*keeps_writers_apart_) return {};
+  const Result<Bytes> mark = store_->get(kCaughtName);
+  if (mark) return cannot_keep_writers_apart();
+  if (mark.error().code != ENOENT) return tl::unexpected(mark.error());
   Result<> created;
   for (int tries = 0; tries < 2 && created; ++tries) created = store_->create(kReadmeName, as_bytes(kReadme));
   if (created)
     return fail("the server of {} ignores If-None-Match, so it cannot keep two writers apart", url_);
   if (created.error().code != EEXIST) return created;
-  if (!CCR_TRY(store_->has_atomic_writes()))
-    return fail(
-        "the server of {} ignores If-None-Match on writes that overlap, so it cannot keep two writers apart",
-        url_);
+  if (!CCR_TRY(store_->has_atomic_writes())) return cannot_keep_writers_apart();
   *keeps_writers_apart_ = true;
   return {};
 }

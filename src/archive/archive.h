@@ -59,6 +59,7 @@ class Archive {
   Result<LogObject> append(const LogHeader& header, std::span<const protocol::Entry> entries = {}) const;
   // Also stores a copy, which stands in for it. Its loss would revive the mark or the owner before it.
   Result<LogObject> append_claim(const LogHeader& header) const;
+  Result<> check_sole_winner(const LogHeader& claim) const;  // and marks a store that has let two win
 
   // Where `is_past` turns true among those objects.
   struct Boundary {
@@ -92,6 +93,7 @@ class Archive {
   Result<End> last_listed(Number from) const;  // its object is 0 if there is none from there on
   Result<LogObject> readable_up_to(Number end) const;
   Result<LogObject> as_claimed(LogObject last, Number claim) const;
+  tl::unexpected<Error> cannot_keep_writers_apart() const;
   Error unusable(const std::string& name, const Error& error) const;
 
   std::shared_ptr<ObjectStore> store_;

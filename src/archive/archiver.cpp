@@ -107,7 +107,8 @@ Result<> Archiver::ship(const std::stop_token& stop) {
     const bool is_listed = is_enlisted(progress().record, archive_.url());
     was_listed |= is_listed;
     if (!step && step.error().code == ENOENT && was_listed && !is_listed) return tl::unexpected(step.error());
-    const Result<> outcome = standing == Standing::kReplaced ? give_way() : step.map([](const auto&) {});
+    const Result<> outcome =
+        standing == Standing::kReplaced ? give_way(shipper.last().claims) : step.map([](const auto&) {});
     if (standing == Standing::kReplaced && outcome) return {};
     progress_.note_problem(&Progress::log_problem, outcome);
     if (is_last) return outcome ? shipper.seal() : Result<>();
@@ -117,8 +118,10 @@ Result<> Archiver::ship(const std::stop_token& stop) {
   return shipper.seal();
 }
 
-Result<> Archiver::give_way() {
-  CCR_TRY(suspend(site_, spec_, archive_.url(), Cause::kClaim));
+Result<> Archiver::give_way(uint64_t claims) {
+  if (halted_for_ != claims) CCR_TRY(suspend(site_, spec_, archive_.url(), Cause::kClaim));
+  halted_for_ = claims;
+  CCR_TRY(check_stopped(site_, spec_));
   const std::string text = "halted, since another site has taken it over through " + archive_.url();
   spdlog::warn("{}: {}", spec_.name, text);
   std::ignore =
@@ -133,6 +136,11 @@ void Archiver::keep_primary_told(const std::stop_token& stop) {
   while (progress_.wait([&](const Progress& now) { return now.steps != steps; }, kReportInterval, stop)) {
     const Progress known = progress();
     steps = known.steps;
+    if (const ArchiverState state = known.state(Clock::now()); state.is_replaced) {
+      for (const Member& member :
+           known.record.members())  // any of them may be all that a restore starts from
+        std::ignore = Feed(site_.security, member, archive_.url()).report(state);
+    }
     if (known.record.primary.id == 0) {
       progress_.update([](Progress& progress) { progress.primary_problem = "it has no primary"; });
       continue;
@@ -146,10 +154,7 @@ void Archiver::keep_primary_told(const std::stop_token& stop) {
       if (answer)
         progress.on_primary(answer->value_or(PrimaryState{.generation = generation_of(known.record)}), asked);
     });
-    const ArchiverState state = progress().state(Clock::now());
-    if (const Member* standby = known.record.any_standby(); standby != nullptr && state.is_replaced)
-      std::ignore = Feed(site_.security, *standby, archive_.url()).report(state);
-    std::ignore = feed->report(state);  // or it reports the silence
+    std::ignore = feed->report(progress().state(Clock::now()));  // or it reports the silence
   }
 }
 

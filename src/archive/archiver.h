@@ -29,7 +29,7 @@ class Archiver {
  private:
   Result<> ship(const std::stop_token& stop);
   Result<Shipper::Step> ship_once(Shipper& shipper, Sources& sources, Time now);
-  Result<> give_way();
+  Result<> give_way(uint64_t claims);
   void keep_primary_told(const std::stop_token& stop);
   void watch(const std::stop_token& stop);
   void tell_replicas(std::map<protocol::CopyId, Feed>& feeds);
@@ -39,6 +39,7 @@ class Archiver {
   const protocol::Spec spec_;  // for its name and id
   const Options options_;
   std::set<std::string> stored_contacts_;
+  uint64_t halted_for_ = 0;  // that count of claims
   std::atomic<bool> is_deleted_ = false;
   std::atomic<bool> has_enlisted_ = false;
   SharedProgress progress_;

@@ -19,7 +19,7 @@ Result<LogHeader> claim(const Archive& archive, const LogObject& seen, protocol:
     last = CCR_TRY(archive.last(next.number));
     if (written && last.header.claims == next.claims && last.header.owner == claimant &&
         !last.header.is_handed_over)
-      return next;
+      return archive.check_sole_winner(next).map([&] { return next; });
     if (last.header.claims == seen.header.claims && seen.header.is_handed_over && !last.header.is_handed_over)
       return fail("the workload of {} has gone on since its hand-over", archive.url());
   }
@@ -27,6 +27,7 @@ Result<LogHeader> claim(const Archive& archive, const LogObject& seen, protocol:
 }
 
 Result<> give_back(const Archive& archive, const LogObject& claim) {
+  CCR_TRY(archive.check_sole_winner(claim.header));  // or it has replaced the claim of one that serves
   // That object may itself only give back a later claim.
   LogObject earlier = claim;
   for (LogHeader later = claim.header; later.owner != later.workload;) {

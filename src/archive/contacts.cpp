@@ -31,41 +31,49 @@ Result<Addresses> last_contacts(const Archive& archive, protocol::WorkloadId wor
   return addresses;
 }
 
+using Copies = std::vector<control::CopyReport>;
+
+// Tells each host the news, if there is any, and returns the copies of those that answer.
 class Messenger {
  public:
-  Messenger(const net::Security& security, std::string url, uint64_t claims, std::stop_token stop)
-      : security_(security), url_(std::move(url)), claims_(claims), stop_(std::move(stop)) {}
+  Messenger(const net::Security& security, std::optional<ClaimNews> news, std::stop_token stop)
+      : security_(security), news_(std::move(news)), stop_(std::move(stop)) {}
 
   // The workload may have moved since, so it goes on to the hosts that those name.
-  Result<> tell(protocol::WorkloadId workload, Addresses next) const {
-    for (Addresses told; !next.empty();
-         std::erase_if(next, [&](const auto& one) { return told.contains(one); })) {
-      std::vector<std::future<Addresses>> answers;
+  Result<Copies> visit(protocol::WorkloadId workload, Addresses next) const {
+    Copies all;
+    for (Addresses seen; !next.empty();
+         std::erase_if(next, [&](const auto& one) { return seen.contains(one); })) {
+      std::vector<std::future<Copies>> answers;
       for (const std::string& address : std::exchange(next, {})) {
-        told.insert(address);
-        answers.push_back(CCR_TRY(start_async([=, this] { return tell_host(workload, address); })));
+        seen.insert(address);
+        answers.push_back(CCR_TRY(start_async([=, this] { return visit_host(workload, address); })));
       }
-      for (std::future<Addresses>& answer : answers) next.merge(answer.get());
+      for (std::future<Copies>& answer : answers) {
+        for (control::CopyReport& copy : answer.get()) {
+          next.merge(contacts_in(copy.record));
+          all.push_back(std::move(copy));
+        }
+      }
     }
-    return {};
+    return all;
   }
 
  private:
-  Addresses tell_host(protocol::WorkloadId workload, const std::string& address) const {
+  Copies visit_host(protocol::WorkloadId workload, const std::string& address) const {
     const Result<control::HostReport> report = control::Client(security_, address, stop_).report(workload);
     if (!report) return {};
-    Addresses named;
-    for (const control::CopyReport& copy : report->copies) {
-      named.merge(contacts_in(copy.record));
-      if (copy.member.role != protocol::Role::kWitness)
-        std::ignore = Feed(security_, copy.member, url_).report({.claims = claims_, .is_replaced = true});
+    if (!news_ || Feed(security_, {.address = address}, "").trade_claims(workload, {*news_}, true))
+      return report->copies;
+    for (const control::CopyReport& copy : report->copies) {  // as 0.6.0 takes it
+      const ArchiverState state{.claims = news_->claims, .is_replaced = news_->is_replaced};
+      std::ignore = Feed(security_, copy.member, news_->url).report(state);
     }
-    return named;
+    return report->copies;
   }
 
   const net::Security& security_;
-  const std::string url_;
-  const uint64_t claims_;
+  const std::optional<ClaimNews> news_;
   const std::stop_token stop_;
 };
 
@@ -89,14 +97,49 @@ Result<> store_contacts(const Archive& archive, const protocol::Record& record) 
 Result<> tell_former_owners(const Archive& archive, const net::Security& security,
                             const std::stop_token& stop) {
   const LogHeader last = CCR_TRY(archive.last_readable()).header;
-  const Messenger messenger(security, archive.url(), last.claims, stop);
+  const Messenger messenger(security, ClaimNews{archive.url(), last.claims, true}, stop);
   Result<> outcome;
   for (const protocol::WorkloadId workload : last.former_owners) {
-    Result<> told =
-        last_contacts(archive, workload).and_then(std::bind_front(&Messenger::tell, &messenger, workload));
-    if (outcome) outcome = std::move(told);
+    if (workload == last.owner) continue;
+    const Result<Copies> told =
+        last_contacts(archive, workload).and_then(std::bind_front(&Messenger::visit, &messenger, workload));
+    if (outcome && !told) outcome = tl::unexpected(told.error());
   }
   return outcome;
+}
+
+Result<> tell_of_take_back(const Archive& archive, const net::Security& security,
+                           const protocol::Record& record, uint64_t claims) {
+  Addresses addresses = last_contacts(archive, record.spec.id).value_or(Addresses());
+  addresses.merge(contacts_in(record));
+  CCR_TRY(Messenger(security, ClaimNews{archive.url(), claims}, {}).visit(record.spec.id, addresses));
+  return {};
+}
+
+// A later halt has the same look in a record, but the guest has served in between.
+Mark judge_mark(const LogHeader& mark, const Copies& copies) {
+  Mark verdict = Mark::kUnknown;
+  for (const control::CopyReport& copy : copies) {
+    const protocol::Record& record = copy.record;
+    const bool is_later = mark.halted_at != 0 ? rank_of(record) >= std::pair(mark.generation, mark.halted_at)
+                                              : copy.primary.has_value();  // 0.5.0 noted no version
+    if (!is_later) continue;
+    if (record.handed_over.empty()) return Mark::kHasEnded;
+    if (!copy.primary || !mark.halted_progress || generation_of(record) != mark.generation) continue;
+    if (copy.progress > *mark.halted_progress) return Mark::kHasEnded;
+    const auto follows_it = [&](const control::CopyReport& other) {
+      return record.has_replica(other.member.id) && other.term == copy.term;
+    };
+    if (copy.primary->in_sync || std::ranges::any_of(copies, follows_it)) verdict = Mark::kStands;
+  }
+  return verdict;
+}
+
+Result<Mark> ask_after_mark(const Archive& archive, const LogHeader& mark, const net::Security& security,
+                            const std::stop_token& stop) {
+  const Addresses addresses = CCR_TRY(last_contacts(archive, mark.workload));
+  const Copies copies = CCR_TRY(Messenger(security, std::nullopt, stop).visit(mark.workload, addresses));
+  return judge_mark(mark, copies);
 }
 
 }  // namespace ccr::archive

@@ -1,10 +1,10 @@
-// The addresses of a workload's hosts, in its archive. So an archiver can tell them of a claim without ever
-// having reached etcd. The calls block.
+// The addresses of a workload's hosts, in its archive. So a command can reach them without their etcd, if it
+// has their secret. The calls block.
 #pragma once
 
-#include <set>
-
 #include "archive/archive.h"
+#include "archive/claim_ledger.h"
+#include "control/messages.h"
 #include "net/security.h"
 
 namespace ccr::archive {
@@ -12,8 +12,17 @@ namespace ccr::archive {
 std::set<std::string> contacts_in(const protocol::Record& record);  // of its copies and notaries
 Result<> store_contacts(const Archive& archive, const protocol::Record& record);
 
-// Pauses each workload that a claim has replaced, if hosts with that secret run it.
+// Halts each workload that a claim has replaced, on the hosts that it can reach.
 Result<> tell_former_owners(const Archive& archive, const net::Security& security,
+                            const std::stop_token& stop);
+// Those that it cannot reach hear of it from the others, or halt the workload again.
+Result<> tell_of_take_back(const Archive& archive, const net::Security& security,
+                           const protocol::Record& record, uint64_t claims);
+
+// A store that has gone back to a hand-over's mark looks like one that never went on. Only hosts can tell.
+enum class Mark : uint8_t { kStands, kHasEnded, kUnknown };
+Mark judge_mark(const LogHeader& mark, const std::vector<control::CopyReport>& copies);
+Result<Mark> ask_after_mark(const Archive& archive, const LogHeader& mark, const net::Security& security,
                             const std::stop_token& stop);
 
 }  // namespace ccr::archive

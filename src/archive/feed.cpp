@@ -96,6 +96,12 @@ Result<std::optional<PrimaryState>> Feed::primary_state() {
   return state;
 }
 
+Result<std::vector<ClaimNews>> Feed::trade_claims(protocol::WorkloadId workload,
+                                                  const std::vector<ClaimNews>& news, bool is_from_store) {
+  return ask<std::vector<ClaimNews>>(
+      {{"ask", "claims"}, {"workload", workload}, {"news", news}, {"is_from_store", is_from_store}});
+}
+
 Result<Coverage> Feed::coverage() { return ask<Coverage>({{"ask", "coverage"}}); }
 
 Result<protocol::Mark> Feed::close_epoch() { return ask<protocol::Mark>({{"ask", "epoch"}}); }

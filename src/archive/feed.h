@@ -6,6 +6,7 @@
 // entries or the addresses.
 #pragma once
 
+#include "archive/claim_ledger.h"
 #include "archive/objects.h"
 #include "net/blocking_link.h"
 
@@ -100,6 +101,9 @@ class Feed {
   Result<protocol::Mark> last_epoch();  // once it has been handed over: all later ones are empty
 
   Result<> report(const ArchiverState& state);  // to any copy's host
+  // With any host, which need have no copy. Returns all that it knows, once that is on its disk.
+  Result<std::vector<ClaimNews>> trade_claims(protocol::WorkloadId workload,
+                                              const std::vector<ClaimNews>& news, bool is_from_store);
 
  private:
   template <typename T>

@@ -2,6 +2,7 @@
 
 #include "archive/archiver.h"
 #include "archive/claim.h"
+#include "archive/contacts.h"
 #include "base/stop.h"
 #include "base/thread.h"
 
@@ -12,6 +13,17 @@ constexpr Duration kPollInterval = 20ms;
 constexpr Duration kProblemLimit = 30s;
 
 tl::unexpected<Error> was_taken_back() { return fail("it was taken back meanwhile"); }
+
+// Its archive has no mark to end, but another site may have taken it over by force meanwhile.
+Result<> undo_deletion(const Site& site, const Archive& archive, const protocol::Record& record) {
+  if (record.archives.empty()) return resume(site, record);
+  if (!is_enlisted(record, archive.url())) return fail("it has no archive at {}", archive.url());
+  const LogHeader last = CCR_TRY(archive.last_to_follow()).header;
+  if (last.number == 0) CCR_TRY(check_may_begin(record, archive.url()));
+  if (standing_of(record, last) != Standing::kReplaced) return resume(site, record);
+  CCR_TRY(suspend(site, record.spec, archive.url(), Cause::kClaim));
+  return fail("another site has taken it over");
+}
 
 class HandOver {
  public:
@@ -131,12 +143,13 @@ Result<Moment> hand_over(const Site& site, const Archive& archive, const protoco
 
 Result<> take_back(const Site& site, const Archive& archive, const protocol::Record& record) {
   if (record.handed_over.empty()) return fail("it is not handed over");
-  if (record.is_being_deleted()) return resume(site, record);
+  if (record.is_being_deleted()) return undo_deletion(site, archive, record);
   if (!is_halted_for(record, archive.url())) return fail("{}", record.why_suspended());
   const LogObject last = CCR_TRY(archive.last_to_follow());
   if (last.header.number == 0) return fail("there is no archive at {}", archive.url());
   if (last.header.owner != record.spec.id) return fail("another site has taken it over");
-  CCR_TRY(claim(archive, last, record.spec.id));
+  const LogHeader won = CCR_TRY(claim(archive, last, record.spec.id));
+  CCR_TRY(tell_of_take_back(archive, site.security, record, won.claims));
   return resume(site, record);
 }
 

@@ -11,6 +11,11 @@ namespace ccr::archive {
 
 inline constexpr size_t kMaxObjectSize = 64 * kMiB;
 
+// An object of this name says that the store has let two writers of one name succeed.
+inline const std::string kCaughtName = "NOT-ATOMIC";
+inline constexpr std::string_view kCaughtText =
+    "Two writes of one name have both succeeded here. ccr writes nothing until this is removed.\n";
+
 struct Listed {
   std::string name;
   std::string stamp;  // changes if the object is replaced or altered

@@ -69,6 +69,24 @@ Result<> suspend(const Site& site, const protocol::Spec& spec, const std::string
   });
 }
 
+Result<> check_stopped(const Site& site, const protocol::Spec& spec) {
+  const Lookup sealed = CCR_TRY(site.notaries.lookup(spec));
+  if (sealed.state == Lookup::State::kDeleted) return {};
+  const Record& record = sealed.record;
+  if (sealed.state != Lookup::State::kFound || record.handed_over.empty())
+    return fail("its sealed record is not known to have the halt");
+  if (record.primary.id == 0 || !record.halted.empty()) return {};
+  const control::Client host(site.security, record.primary.address);
+  const Result<control::HostReport> report = host.report(spec.id);
+  if (!report) return fail("its primary's host {} does not answer", record.primary.host);
+  const auto may_serve = [&](const control::CopyReport& copy) {
+    return copy.member.id == record.primary.id && copy.record.handed_over.empty();
+  };
+  if (std::ranges::none_of(report->copies, may_serve) && report->stuck.empty()) return {};
+  std::ignore = host.refresh(spec.id);
+  return fail("its primary on {} has not heard of its halt", record.primary.host);
+}
+
 Result<Standstill> find_standstill(const Site& site, const Record& halted) {
   const control::Client host(site.security, halted.primary.address);
   const auto read_progress = [&]() -> Result<uint64_t> {

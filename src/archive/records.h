@@ -19,6 +19,8 @@ Result<> change_record(const Site& site, const protocol::Spec& spec,
 
 inline constexpr Duration kDefaultMaxLag = 1min;
 
+inline protocol::ArchiveNote inherited(const std::string& url) { return {url, kDefaultMaxLag / 1us, true}; }
+
 // The primary reports the lag of each archive that is enlisted, whether or not an archiver runs.
 enum class IfListed : uint8_t { kUpdate, kLeave };
 Result<> enlist(const Site& site, const protocol::Spec& spec, const protocol::ArchiveNote& note,
@@ -37,6 +39,9 @@ bool is_halted_for(const protocol::Record& record, const std::string& url);  // 
 // outlast a take-back from this one.
 enum class Cause : uint8_t { kHandOver, kClaim };
 Result<> suspend(const Site& site, const protocol::Spec& spec, const std::string& url, Cause cause);
+
+// A sealed halt stops no primary that has yet to read it. This fails unless that was seen to.
+Result<> check_stopped(const Site& site, const protocol::Spec& spec);
 
 // Where a halted workload stands. All later epochs are empty.
 struct Standstill {

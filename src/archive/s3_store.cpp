@@ -29,8 +29,13 @@ class S3Store final : public ObjectStore {
       : client_(std::move(settings), std::move(stop)), prefix_(std::move(prefix)) {}
 
   Result<> create(const std::string& name, ByteView bytes) override {
-    if (has_let_two_writers_win)
-      return fail("its server has ignored If-None-Match on writes that overlap; mend that, and restart this");
+    if (has_let_two_writers_win) {
+      leave_marks();
+      return fail(
+          "its server has ignored If-None-Match on writes that overlap; mend that, remove each {}, and "
+          "restart this",
+          kCaughtName);
+    }
     return client_.send({.method = "PUT", .key = prefix_ + name, .body = bytes}).map([](const Bytes&) {});
   }
 
@@ -74,6 +79,10 @@ class S3Store final : public ObjectStore {
   }
 
   Result<bool> has_atomic_writes() override {
+    // A site that may read only its own archive is denied that.
+    const Result<Bytes> mark = client_.send({"GET", parent() + kCaughtName});
+    if (mark) return false;
+    if (mark.error().code == EAGAIN) return tl::unexpected(mark.error());
     const Time limit = Clock::now() + kRacingTime;
     for (int round = 0; round < kMostRaces && Clock::now() < limit; ++round) {
       const std::string name = fmt::format("probes/{:016x}", random_id());
@@ -82,6 +91,7 @@ class S3Store final : public ObjectStore {
       if (!winners) return tl::unexpected(Error{winners.error().message, EAGAIN});  // it may be full
       if (*winners <= 1) continue;
       has_let_two_writers_win = true;
+      leave_marks();
       return false;
     }
     return true;
@@ -89,6 +99,15 @@ class S3Store final : public ObjectStore {
 
  private:
   using Query = std::map<std::string, std::string>;
+
+  std::string parent() const { return prefix_.substr(0, prefix_.rfind('/', prefix_.size() - 2) + 1); }
+
+  // For later processes, and for the archives beside this one. Each later write tries again.
+  void leave_marks() {
+    for (const std::string& folder : {prefix_, parent()})
+      std::ignore =
+          client_.send({.method = "PUT", .key = folder + kCaughtName, .body = as_bytes(kCaughtText)});
+  }
 
   Result<S3Page> read_page(Query query, const std::string& token) {
     query["list-type"] = "2";

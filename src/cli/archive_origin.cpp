@@ -4,6 +4,8 @@
 #include "archive/contacts.h"
 #include "archive/retrieval.h"
 #include "base/stop.h"
+#include "base/thread.h"
+#include "base/units.h"
 #include "cli/lifecycle.h"
 #include "cli/lost.h"
 #include "cli/terminal.h"
@@ -15,6 +17,9 @@ namespace {
 using archive::Archive;
 using archive::LogHeader;
 using archive::LogObject;
+
+constexpr Duration kStopLimit = 1s;
+constexpr Duration kStopPollInterval = 20ms;
 
 // The making of a record has erased its workload's note. If nothing else is left of that, the note comes
 // back.
@@ -90,6 +95,13 @@ class ArchiveOrigin final : public Origin {
     CCR_TRY(directory::note_claimant(*cluster_.directory, made));
     claimant_ = made;
     const archive::Moment last = CCR_TRY(archive::claim(archive_, last_, made.id, is_forced_)).moment;
+    // This waits for hosts that are most likely gone, and must end even if the take-over is cut short.
+    if (is_forced_) {
+      telling_ = CCR_TRY(start_async([this] {
+        return archive_.uninterruptible().and_then(
+            [&](const Archive& archive) { return tell_former_owners(archive, cluster_.security, {}); });
+      }));
+    }
     if (is_forced_ && predecessor_) halt_predecessor();
     if (last.object == last_.header.moment.object) return {};
     if (!last_.header.is_handed_over && !predecessor_)
@@ -98,16 +110,17 @@ class ArchiveOrigin final : public Origin {
     return retrieval_.go_on_to(last, sink);
   }
 
-  void on_created() const override {
-    // Only now, since this waits for hosts that are most likely gone.
-    if (claimant_ && is_forced_)
-      std::ignore = archive::tell_former_owners(archive_, cluster_.security, cluster_.stop);
-    // So its witnesses keep their log for the archive, and `delete` waits for that, before any archiver has
-    // run.
-    if (!claimant_ || Path(archive_.url()).filename() != claimant_->name) return;
-    const Result<> enlisted =
-        archive::enlist(site_of(cluster_), *claimant_, {archive_.url(), archive::kDefaultMaxLag / 1us, true},
-                        archive::IfListed::kLeave);
+  // So its witnesses keep their log for the archive, and `delete` waits for that, before any archiver has
+  // run.
+  std::string archive_of(const protocol::Spec& made) const override {
+    return choice_.takes_over && Path(archive_.url()).filename() == made.name ? archive_.url() : "";
+  }
+
+  // A host of 0.6.0 leaves it out of the first record.
+  void on_recorded() const override {
+    if (!claimant_ || archive_of(*claimant_).empty()) return;
+    const Result<> enlisted = archive::enlist(site_of(cluster_), *claimant_,
+                                              archive::inherited(archive_.url()), archive::IfListed::kLeave);
     if (!enlisted)
       note("warning: its archive is not expected until an archiver runs: " + enlisted.error().message);
   }
@@ -115,6 +128,7 @@ class ArchiveOrigin final : public Origin {
   // Its record may have erased the note, which the next try needs if this fails.
   void on_undone() override {
     if (!claimant_) return;
+    if (telling_.valid()) telling_.wait();
     const auto give_back = [&]() -> Result<> {
       CCR_TRY(directory::note_claimant(*cluster_.directory, *claimant_));
       const Archive archive = CCR_TRY(archive_.uninterruptible());
@@ -134,9 +148,18 @@ class ArchiveOrigin final : public Origin {
   // As its archiver would on seeing the claim, but there may be none.
   void halt_predecessor() const {
     const protocol::Spec& spec = predecessor_->spec;
-    const Result<> halted = archive::suspend(site_of(cluster_), spec, archive_.url(), archive::Cause::kClaim);
+    const auto await_stop = [&] {
+      Result<> stopped;
+      for (const Time limit = Clock::now() + kStopLimit; cluster_.pause(kStopPollInterval);) {
+        stopped = archive::check_stopped(site_of(cluster_), spec);
+        if (stopped || Clock::now() >= limit) return stopped;
+      }
+      return Result<>(fail("interrupted"));
+    };
+    const Result<> halted = archive::suspend(site_of(cluster_), spec, archive_.url(), archive::Cause::kClaim)
+                                .and_then(await_stop);
     note(halted ? fmt::format("{} in this cluster is halted, and keeps its copies", spec.name)
-                : fmt::format("warning: {} in this cluster could not be halted, and may serve again: {}",
+                : fmt::format("warning: {} in this cluster was not seen to halt, and may still serve: {}",
                               spec.name, halted.error().message));
   }
 
@@ -148,7 +171,23 @@ class ArchiveOrigin final : public Origin {
   bool is_forced_;
   const std::optional<protocol::Record> predecessor_;  // the archive's owner, if that is in this cluster
   std::optional<protocol::Spec> claimant_;
+  std::future<Result<>> telling_;  // its end is awaited before any other member goes
 };
+
+// Returns whether that hand-over may stand.
+Result<bool> check_mark(const Cluster& cluster, const Archive& archive, const LogHeader& last) {
+  const archive::Mark mark = CCR_TRY(ask_after_mark(archive, last, cluster.security, cluster.stop));
+  if (mark == archive::Mark::kHasEnded)
+    note("warning: its hosts say that it has served since its hand-over, so the store has gone back");
+  if (mark != archive::Mark::kUnknown) return mark == archive::Mark::kStands;
+  const Duration age = std::chrono::system_clock::now().time_since_epoch() - last.end_time() * 1us;
+  note(
+      fmt::format("it was handed over {} ago, and its old hosts cannot be asked; if it was taken back and "
+                  "the store has gone "
+                  "back, all later replies are lost",
+                  format_duration(std::max(std::chrono::round<std::chrono::seconds>(age), 1s))));
+  return true;
+}
 
 // Returns whether it takes force.
 Result<bool> check_take_over(const Cluster& cluster, const Archive& archive, const LogHeader& last,
@@ -165,7 +204,9 @@ Result<bool> check_take_over(const Cluster& cluster, const Archive& archive, con
         archive.url());
   }
   const bool is_halted = last.is_handed_over && !(owner && owner->handed_over.empty());
-  if (is_halted && moment.object == last.moment.object && moment.index == last.moment.index) return false;
+  if (is_halted && moment.object == last.moment.object && moment.index == last.moment.index &&
+      CCR_TRY(check_mark(cluster, archive, last)))
+    return false;
   const std::string risk =
       fmt::format("all that clients were told after {} is lost, and the old site must have been stopped",
                   format_timestamp(moment.time));

@@ -284,6 +284,21 @@ Result<> notarise_removal(const Cluster& cluster, const protocol::Record& last) 
   return fail("its notaries on {} have not heard of it", fmt::join(told.missing(), ", "));
 }
 
+// For a halted workload whose primary is gone. Only a swap lets it go on, and each witness has all that it
+// has released, but for datagrams.
+bool witnesses_show_no_reply(const Cluster& cluster, const protocol::Lookup& last) {
+  const protocol::Record& record = last.record;
+  const auto has_none = [&](const protocol::Member& witness) {
+    const Result<control::HostReport> report = cluster.host(witness.address).report(record.spec.id);
+    return report && std::ranges::any_of(report->copies, [&](const control::CopyReport& copy) {
+             return copy.member == witness && copy.complete && copy.progress == 0;
+           });
+  };
+  return !record.halted.empty() && !record.replies_lost && record.distrusted == 0 &&
+         generation_of(record) == 0 && last.floor == 0 && !record.bridge &&
+         record.spec.publications.empty() && std::ranges::all_of(record.witnesses(), has_none);
+}
+
 // Clients are served before a workload is protected, and what they were told must outlast a failed create.
 // A first disk, or a successor to a withdrawn primary, takes a swap, so the record must not change meanwhile.
 Result<> undo_create(const Cluster& cluster, const Spec& spec, bool was_started,
@@ -296,6 +311,7 @@ Result<> undo_create(const Cluster& cluster, const Spec& spec, bool was_started,
       return fail("it may have served clients, and {}", describe_awaited_notaries(last.awaited));
     if (last.state == protocol::Lookup::State::kFound) {
       Result<> withdrawn = cluster.host(last.record.primary.address).withdraw(spec.id);
+      if (!withdrawn && witnesses_show_no_reply(cluster, last)) withdrawn = {};
       if (!withdrawn && (last.record.replica(Role::kWitness) != nullptr || last.record.bridge))
         return withdrawn;
     }

@@ -18,8 +18,9 @@ class Origin {
   virtual bool is_handed_over() const { return false; }  // so no reply came after that moment
   virtual Result<> put_into(image::StoredSink& sink, const protocol::Spec& made) = 0;
   virtual Result<> give_up_memory() { return {}; }  // before put_into, if only the files are to be kept
-  virtual void on_created() const {}
-  virtual void on_undone() {}  // that workload has served nobody, and never will
+  virtual std::string archive_of(const protocol::Spec& /*made*/) const { return {}; }
+  virtual void on_recorded() const {}  // that workload has its first record
+  virtual void on_undone() {}          // that workload has served nobody, and never will
 };
 
 Result<std::unique_ptr<Origin>> open_backup(const Path& file, const Path& key_file,

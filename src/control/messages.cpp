@@ -35,7 +35,7 @@ void from_json(const Json& json, State& state) {
   state = found == kStateNames.end() ? State::kDown : static_cast<State>(found - kStateNames.begin());
 }
 
-CCR_JSON_FIELDS(Admission, spec, member, source, exposed, files_hash, source_progress, evicts)
+CCR_JSON_FIELDS(Admission, spec, member, source, exposed, files_hash, source_progress, evicts, archive)
 CCR_JSON_FIELDS(ResyncReport, role, host, done_bytes, total_bytes, seconds_left)
 CCR_JSON_FIELDS(LagReport, role, host, lacking_bytes, age_us, reason)
 CCR_JSON_FIELDS(ArchiveReport, url, lag_us, max_lag_us, problem, has_last_upgrade, lacks)

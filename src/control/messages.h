@@ -25,7 +25,8 @@ struct Admission {
   // Streams::progress of `source`, if that has been read back whole. Only then may a spare give way to a
   // restore.
   std::optional<uint64_t> source_progress;
-  bool evicts = false;  // as in Need
+  bool evicts = false;    // as in Need
+  std::string archive{};  // that a new workload has taken over, for its first record
 };
 
 enum class State : uint8_t { kDown, kHolding, kUnprotected, kProtected };

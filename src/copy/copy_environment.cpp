@@ -107,10 +107,15 @@ void Copy::seek_company() {
 void Copy::fetch(const protocol::Member& witness, protocol::Term term) {
   note(fmt::format("restoring from witness {} for term {}", witness.host, term));
   in_background(
-      [&services = services_, witness, term, image = image()] {
+      [&services = services_, witness, term, image = image(), id = spec_.id,
+       is_archived = !node_->record().archives.empty()]() -> Result<protocol::Holding> {
+        if (is_archived) CCR_TRY(services.keeper.trade_claims(witness, id));  // A4
         return fetch_restore(services, witness, term, image);
       },
-      [this](Result<protocol::Holding> holding) { node_->on_fetched(std::move(holding), Clock::now()); });
+      [this](Result<protocol::Holding> holding) {
+        claimed_ = services_.keeper.is_claimed(node_->record());
+        node_->on_fetched(std::move(holding), Clock::now());
+      });
 }
 
 void Copy::note(const std::string& event) {

@@ -24,6 +24,15 @@ Result<> learn_disks(Services& services, const protocol::Record& record,
   return {};
 }
 
+// A new member may be the next primary, before the halt is recorded (A4).
+Result<> pass_claim_on(Services& services, const protocol::Record& next, const protocol::Record& known) {
+  for (const protocol::Member& member : next.members()) {
+    if (member.id != 0 && !known.names(member.id))
+      CCR_TRY(services.keeper.trade_claims(member, next.spec.id));
+  }
+  return {};
+}
+
 }  // namespace
 
 void Copy::ask_etcd(std::function<Result<protocol::Lookup>()> request) {
@@ -50,9 +59,11 @@ void Copy::swap(const protocol::Record& record, int64_t expected_revision) {
   const bool has_news = record.primary.id == member_.id &&
                         (!services_.notaries.roster().has_looked_for(record) || !news.empty());
   const bool keeps_claims = record.spec.claims() == node_->record().spec.claims();
-  ask_etcd([&services = services_, has_news, news, keeps_claims, record,
+  ask_etcd([&services = services_, has_news, news, keeps_claims, record, known = node_->record(),
             expected_revision]() -> Result<protocol::Lookup> {
     if (has_news) CCR_TRY(learn_disks(services, record, news));
+    if (record.handed_over.empty() && services.keeper.is_claimed(record))
+      CCR_TRY(pass_claim_on(services, record, known));
     return keeps_claims ? services.directory.swap(record, expected_revision)
                         : services.directory.swap_and_claim(record, expected_revision);
   });
@@ -69,6 +80,7 @@ void Copy::raise_floor(uint64_t generation, uint64_t progress) {
 
 void Copy::remember(const protocol::Record& record) {
   storage_->remember(record);
+  claimed_ = services_.keeper.is_claimed(record);
   if (const auto files = store(); files && !is_bridge())
     services_.keeper.on_witness_record(member_.id, *files, record);
 }

@@ -44,7 +44,13 @@ class Keeper {
   virtual void on_witness_fill(const protocol::Record& /*record*/, const protocol::Log& /*log*/) {
   }  // by a primary
 
+  // Whether this host knows that another site has taken that workload over (A4).
+  virtual bool is_claimed(const protocol::Record& /*record*/) { return false; }
+
   // The rest block.
+  virtual Result<> trade_claims(const protocol::Member& /*with*/, protocol::WorkloadId /*workload*/) {
+    return {};
+  }
   virtual Result<Blob> load_program(const protocol::Spec& spec) = 0;  // then program_path is sound too
   virtual Result<Blob> program_to_send(const protocol::Spec& spec) { return load_program(spec); }
   virtual bool would_delete(protocol::CopyId copy, const protocol::Record& known) = 0;

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "archive/records.h"
 #include "base/hash.h"
 #include "channel/cpu_names.h"
 #include "control/client.h"
@@ -134,9 +135,11 @@ Result<std::shared_ptr<image::Image>> image_for_primary(Services& services, Copi
   return services.memory.create_image(spec);
 }
 
-Result<> record_and_lead(Services& services, const CopyRef& copy, const protocol::Streams& streams = {}) {
-  const protocol::Lookup created =
-      CCR_TRY(services.notaries.create({.spec = copy.spec(), .primary = copy.member()}));
+Result<> record_and_lead(Services& services, const CopyRef& copy, const protocol::Streams& streams = {},
+                         const std::string& archive = {}) {
+  protocol::Record first{.spec = copy.spec(), .primary = copy.member()};
+  if (!archive.empty()) first.archives = {archive::inherited(archive)};
+  const protocol::Lookup created = CCR_TRY(services.notaries.create(std::move(first)));
   return copy.call([&](Copy& leader) -> Result<> {
     leader.lead(created, streams);
     return {};
@@ -251,7 +254,7 @@ Result<> admit_seeded(Services& services, Copies& copies, const control::Admissi
     copy.start_seeded(image);
     return {};
   }));
-  return discard_on_error(added, record_and_lead(services, added, streams));
+  return discard_on_error(added, record_and_lead(services, added, streams, admission.archive));
 }
 
 void take_stock(Services& services, Copies& copies) {

@@ -12,6 +12,7 @@ namespace ccr::host {
 namespace {
 
 using protocol::Index;
+using Source = archive::ClaimLedger::Source;
 
 constexpr Duration kEpochLimit = 1s;
 constexpr size_t kLeastUse = 8;  // of a buffer that is kept: one part in so many
@@ -36,6 +37,10 @@ class FeedServer {
  private:
   Result<Json> answer(const Json& request, std::optional<Bytes>& transfer) {
     const std::string ask = request.at("ask");
+    if (ask == "claims") {
+      const Source source = request.at("is_from_store") == true ? Source::kStore : Source::kHost;
+      return Json(CCR_TRY(take_claims(request.at("workload"), request.at("news"), source)));
+    }
     const std::optional<CopyRef> copy = copies_.find(request.at("copy"));
     if (!copy) return fail("it is gone");
     if (ask == "state" || ask == "log") return Json(CCR_TRY(read_witness(*copy, request, transfer)));
@@ -57,13 +62,18 @@ class FeedServer {
 
   Result<> take_report(const CopyRef& reference, const std::string& url,
                        const archive::ArchiverState& state) {
-    const std::optional<bool> is_claimed =
-        services_.archive_lags.note(reference.spec().id, url, state, answered_, Clock::now());
-    if (!is_claimed) return {};
-    return reference.call([&](Copy& copy) -> Result<> {
-      copy.set_claimed(*is_claimed);
-      return {};
-    });
+    services_.archive_lags.note(reference.spec().id, url, state, answered_, Clock::now());
+    CCR_TRY(take_claims(reference.spec().id, {{url, state.claims, state.is_replaced}}, Source::kStore));
+    return {};
+  }
+
+  Result<std::vector<archive::ClaimNews>> take_claims(protocol::WorkloadId workload,
+                                                      const std::vector<archive::ClaimNews>& news,
+                                                      Source source) {
+    auto known = services_.archive_claims.note(workload, news, source);
+    if (std::ranges::any_of(news, &archive::ClaimNews::claims))
+      services_.archive_claims.tell(copies_, workload);
+    return known;
   }
 
   protocol::Position read_prelude(const CopyRef& primary, const protocol::Position& end, Bytes& entries) {

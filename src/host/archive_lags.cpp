@@ -21,8 +21,8 @@ ArchiveLags::Lag& ArchiveLags::find(protocol::WorkloadId workload, const std::st
 }
 
 // Of two archivers one may be cut off, and know less. So only damage takes anything back.
-std::optional<bool> ArchiveLags::note(protocol::WorkloadId workload, const std::string& url,
-                                      const archive::ArchiverState& state, Time made, Time now) {
+void ArchiveLags::note(protocol::WorkloadId workload, const std::string& url,
+                       const archive::ArchiverState& state, Time made, Time now) {
   const std::scoped_lock lock(mutex_);
   Lag& known = find(workload, url, now);
   if (state.lag_us) known.safe_until = std::max(known.safe_until, std::optional(made - *state.lag_us * 1us));
@@ -34,10 +34,6 @@ std::optional<bool> ArchiveLags::note(protocol::WorkloadId workload, const std::
   known.heard = now;
   known.problem = state.problem;
   if (state.lacks) known.lacks = *state.lacks;
-  if (state.claims < known.claims && !state.is_replaced) return std::nullopt;  // a new archive counts anew
-  known.claims = state.claims;
-  const bool was_replaced = std::exchange(known.is_replaced, state.is_replaced);
-  return was_replaced || state.is_replaced ? std::optional(state.is_replaced) : std::nullopt;
 }
 
 std::vector<control::ArchiveReport> ArchiveLags::report(const protocol::Record& record, Time now) {

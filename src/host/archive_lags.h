@@ -13,10 +13,9 @@ namespace ccr::host {
 
 class ArchiveLags {
  public:
-  // The archiver made its report after `made`. Returns whether another site has the claim, if that is news
-  // for the primary.
-  std::optional<bool> note(protocol::WorkloadId workload, const std::string& url,
-                           const archive::ArchiverState& state, Time made, Time now);
+  // The archiver made its report after `made`.
+  void note(protocol::WorkloadId workload, const std::string& url, const archive::ArchiverState& state,
+            Time made, Time now);
   // Of each archive that the record names, but for one through which it is handed over.
   std::vector<control::ArchiveReport> report(const protocol::Record& record, Time now);
   // The last entry that all of those are known to have.
@@ -32,8 +31,6 @@ class ArchiveLags {
     std::string lacks;
     std::optional<uint64_t> conversion;
     std::pair<protocol::GenerationId, protocol::Index> end;
-    uint64_t claims = 0;
-    bool is_replaced = false;
   };
   Lag& find(protocol::WorkloadId workload, const std::string& url, Time now);
 

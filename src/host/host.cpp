@@ -180,6 +180,7 @@ Result<> serve(Services& services, Copies& copies, Requests& requests, int lock_
     };
     services.datagrams->receive(on_datagram, end);
   }));
+  CCR_TRY(services.archive_claims.load());
   load_legacy_notes(services);
   const std::vector<Chores::Handle> chores = keep_services(services, copies);
   const peers::Beats::SharedTick tick(services.beats, Chores::kTick,
@@ -242,6 +243,7 @@ Result<> serve(Services& services, Copies& copies, Requests& requests, int lock_
   StrandedWitnesses stranded(services, copies, requests);
   const Chores::Handle recovering = services.chores.add(
       {StrandedWitnesses::kLookInterval, std::bind_front(&StrandedWitnesses::step, &stranded)});
+  const Chores::Handle claiming = services.chores.add(services.archive_claims.pass_on(copies));
   const Chores::Handle freeing = services.chores.add(services.archived_witnesses.close_outlived(copies));
   while (sleep_unless_stopped(1h, ending.get_token())) continue;
   return {};

@@ -1,4 +1,5 @@
 #include "host/running_program.h"
+#include "base/hash.h"
 #include "channel/file_request.h"
 
 namespace ccr::host {
@@ -6,18 +7,33 @@ namespace {
 
 constexpr Duration kAnswerLimit = 30s;
 
+// Only a new term empties the guest's ring, and that costs the clients of a halted workload nothing.
+Result<bool> withdraw(const CopyRef& primary, EventKind kind, protocol::Queries::Id id) {
+  return primary.call([&](Copy& copy) -> Result<bool> {
+    if (copy.primary() == nullptr || copy.primary()->queries().withdraw(id)) return true;
+    if (kind != EventKind::kSignal || !copy.node()->record().is_suspended()) return false;
+    if (!copy.primary()->stopping())
+      copy.primary()->stop("its halted guest must not get a signal that has failed");
+    return true;
+  });
+}
+
 Result<Bytes> ask(const CopyRef& primary, EventKind kind, ByteView data) {
   const protocol::Spec& spec = primary.spec();
   if (spec.streams != protocol::StreamKind::kPaced) return fail("its program has no main");
+  const protocol::Queries::Id id = random_id();
   Result<Bytes> answer = primary.wait<Bytes>(kAnswerLimit, [&](Copy& copy, const Promise<Bytes>& promise) {
     if (copy.primary() == nullptr) return;
     if (const protocol::Record& record = copy.node()->record(); record.is_suspended())
       return promise->set_value(fail("it is halted: {}", record.why_suspended()));
-    copy.primary()->queries().add(kind, Bytes(data.begin(), data.end()),
-                                  [promise](Result<Bytes> result) { promise->set_value(std::move(result)); });
+    copy.primary()->queries().add(
+        kind, Bytes(data.begin(), data.end()),
+        [promise](Result<Bytes> result) { promise->set_value(std::move(result)); }, id);
   });
   if (answer || answer.error().code != ETIMEDOUT) return answer;
-  return fail("its program has not answered; see `ccr status {}`", spec.name);
+  const bool may_arrive = withdraw(primary, kind, id) != true && kind == EventKind::kSignal;
+  return fail("its program has not answered{}; see `ccr status {}`",
+              may_arrive ? ", and may still get the signal" : "", spec.name);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "copy/services.h"
+#include "host/archive_claims.h"
 #include "host/archive_lags.h"
 #include "host/archived_witnesses.h"
 #include "host/chores.h"
@@ -42,6 +43,7 @@ struct Services final : copy::Keeper, copy::Services {
   std::atomic<bool> is_short_of_cpu = false;  // as in HostInfo
   KnownHosts known_hosts{*this};
   OldImages old_images;
+  ArchiveClaims archive_claims{*this};
   ArchiveLags archive_lags;
   FillPreludes fill_preludes;
   ArchivedWitnesses archived_witnesses{*this};
@@ -83,6 +85,12 @@ struct Services final : copy::Keeper, copy::Services {
   }
   void on_witness_fill(const protocol::Record& record, const protocol::Log& log) override {
     if (!record.archives.empty()) fill_preludes.note(record.spec.id, log);
+  }
+  bool is_claimed(const protocol::Record& record) override {
+    return !archive_claims.halt_for(record).empty();
+  }
+  Result<> trade_claims(const protocol::Member& with, protocol::WorkloadId workload) override {
+    return archive_claims.trade_with(with, workload);
   }
   Path program_path(const std::string& hash) const override { return programs.sound_path(hash); }
   Result<Blob> load_program(const protocol::Spec& spec) override { return programs.load(spec); }

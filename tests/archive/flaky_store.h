@@ -57,7 +57,7 @@ class FlakyStore final : public ObjectStore {
     return objects.contains(name);
   }
   Result<> pass() {
-    if (fails_in > 0 && --fails_in == 0) return tl::unexpected(Error{"the store is away", EAGAIN});
+    if (fails_in.fetch_sub(1) == 1) return tl::unexpected(Error{"the store is away", EAGAIN});
     return {};
   }
 

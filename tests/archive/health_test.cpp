@@ -37,8 +37,8 @@ class Health : public ArchiveTest {
     progress_.on_step(shipper_.last(), outcome, now);
   }
 
-  std::optional<bool> tell(const ArchiverState& state, Time now) {
-    return lags_.note(record_.spec.id, archive_->url(), state, now, now);
+  void tell(const ArchiverState& state, Time now) {
+    lags_.note(record_.spec.id, archive_->url(), state, now, now);
   }
 
   control::ArchiveReport report(Time now) { return lags_.report(record_, now).at(0); }
@@ -162,10 +162,6 @@ TEST_F(Health, ATwinThatKnowsLessTakesNothingBack) {
   tell({.lag_us = 40'000'000, .problem = "cut off"}, Time(50s));
   EXPECT_EQ(report(Time(50s)).lag_us, 0U);
   EXPECT_EQ(report(Time(50s)).problem, "");
-  EXPECT_EQ(tell({.claims = 1, .is_replaced = true}, Time(51s)), true);
-  EXPECT_EQ(tell({.claims = 0}, Time(51s)), std::nullopt);
-  EXPECT_EQ(tell({.claims = 2}, Time(52s)), false);
-  EXPECT_EQ(tell({.claims = 1, .is_replaced = true}, Time(53s)), true);  // of an archive begun anew
 }
 
 }  // namespace

@@ -1,8 +1,8 @@
 """R10, R11, R3: a take-over without force loses no reply, and only one site serves.
 
 East hands over, takes back, and serves on, and its archiver then stops. Trigger: the store is rolled back to
-a snapshot from the hand-over. West takes over without force. The control leaves the store alone. A refusal is
-right, and so is a warning that replies may be lost."""
+a snapshot from the hand-over. West takes over without force. The control leaves the store alone. The sites
+have different secrets, so the old hosts cannot be asked."""
 import shutil
 import time
 
@@ -30,10 +30,10 @@ def scenario(lab, trigger):
     west = second_site(lab)
     code, text = west.ccr("create", "kv", "--port", 9001, "--from", store / "kv", "--take-over")
     say("take-over:", code, text)
-    if code == 0 and "lost" not in text:
+    if code == 0:
         got, east = west.get(port=9001), kv("INCR", "n")
         return (
-            f"east had confirmed and archived {told}; west takes over without force or warning and answers"
+            f"east had confirmed and archived {told}; west takes over without force and answers"
             f" {got}, while east goes on to {east}"
         )
 

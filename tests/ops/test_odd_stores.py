@@ -36,7 +36,8 @@ def test_a_store_that_lets_writes_that_overlap_all_win_is_refused(binaries, clus
     hand_over = "archive", "kv", "--to", URL, "--hand-over"
     for store.checks_condition in "before the body", "after the body":
         assert "on writes that overlap" in expect(cluster, 1, *hand_over)
-        assert list(store.objects) == ["ccr/kv/README"]
+        assert [name for name in store.objects if not name.endswith("/NOT-ATOMIC")] == ["ccr/kv/README"]
+        store.objects.clear()  # or the marks would decide the next round
 
     store.checks_condition, store.denies = "atomically", lambda method, *_: method == "DELETE"
     expect(cluster, 0, *hand_over)
@@ -53,7 +54,10 @@ def test_a_store_that_was_caught_once_passes_no_later_race(scope, binaries, tmp_
     store.checks_condition = "atomically"
     create(cluster, "next", binaries / "ccr-kv")
     archiver.wait_for_output("cannot archive next: .*on writes that overlap")
-    assert list(store.objects) == ["ccr/kv/README"]
+    archiver.kill()
+    refused = outcome(cluster.control.command("archive", "next", "--to", URL))  # bug 10405
+    assert refused.returncode == 1 and "on writes that overlap" in refused.stderr
+    assert [name for name in store.objects if not name.endswith("/NOT-ATOMIC")] == ["ccr/kv/README"]
 
 
 def test_without_etcd_an_archiver_finds_claims_or_says_why_not(scope, binaries, tmp_path, cluster, store):

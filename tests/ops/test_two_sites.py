@@ -1,11 +1,12 @@
 """Moves between clusters that share nothing but an archive."""
 
+import json
 import re
 import select
 import shlex
 import signal
 import socket
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 
 import pytest
 from archiving import Counter, await_archive, await_base, await_reply, outcome, start_archiver, trail
@@ -13,7 +14,7 @@ from harness.local_cluster import GATEWAYS, LocalCluster, free_ports
 from harness.processes import Process, run
 from harness.s3 import MINIO, S3Server
 from harness.scope import Failure, wait_for
-from operating import ROOT, Client, create, signal_host
+from operating import ROOT, Client, create, etcdctl, signal_host
 
 BY_FORCE = "--take-over", "--force"
 
@@ -33,6 +34,17 @@ class Site(LocalCluster):
         directory.mkdir()
         self.scope, self.directory = scope.enter_context(ExitStack()), directory
         super().__init__(self.scope, binaries / "ccr", directory, ["--hosts", 3, *flags])
+
+
+@contextmanager
+def etcd_frozen(site):
+    for member in "etcd1", "etcd2":
+        signal_host(site, member, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for member in "etcd1", "etcd2":
+            signal_host(site, member, signal.SIGCONT)
 
 
 @pytest.mark.parametrize("store", ["folder", "s3"])
@@ -185,7 +197,48 @@ def test_a_forced_take_over_halts_an_old_workload_in_its_reach(scope, binaries, 
     archiver.kill()
     run(site.control.command("create", "next", "--port", site.workload_ports[1], "--from", url, *BY_FORCE))
     assert is_silent(old)
-    assert ("handed over" if site is cluster else "taken it over") in cluster.control.status()["kv"]["reason"]
+    wait_for("the halt", lambda: "handed over" in cluster.control.status()["kv"]["reason"])
+
+
+def test_a_claim_outlasts_the_hosts_that_were_told_of_it(scope, binaries, tmp_path):
+    """Bugs 10402 and 10403. No archiver runs, and no halt can be recorded before all have restarted."""
+    east, url = Site(scope, binaries, tmp_path / "east"), tmp_path / "vault/kv"
+    west = Site(scope, binaries, tmp_path / "west", "--secret-file", east.control.secret_file)
+    create(east, "kv", binaries / "ccr-kv")
+    archiver = start_archiver(scope, east, tmp_path, "kv", "--to", url.parent)
+    await_archive(east)
+    archiver.kill()
+    with etcd_frozen(east):
+        run(west.control.command("create", "kv", "--port", west.workload_ports[0], "--from", url, *BY_FORCE))
+        hosts = "host1", "host2", "host3"
+        for host in hosts:
+            signal_host(east, host)
+    for host in hosts:
+        Process(east.scope, f"{host}-again", east.process(host)["argv"], tmp_path)
+    status = east.control.command("status")
+    wait_for("the halt", lambda: "handed over" in outcome(status).stdout, 60)
+
+
+def test_a_take_over_asks_the_old_hosts_whether_the_mark_stands(scope, binaries, tmp_path, cluster):
+    """Bugs 10401 and 13303."""
+    west = Site(scope, binaries, tmp_path / "west", "--secret-file", cluster.control.secret_file)
+    vault, snapshot = tmp_path / "vault", tmp_path / "snapshot"
+    client = Client(scope, create(cluster, "kv", binaries / "ccr-kv"))
+    archive = cluster.control.command("archive", "kv", "--to", vault)
+    run([*archive, "--hand-over"])
+    run(["cp", "-a", vault, snapshot])
+    run([*archive, "--take-back"])
+    assert client.ask("INCR n") == ":1"
+    run([*archive, "--hand-over"])
+    take_over = west.control.command("create", "kv", "--port", west.workload_ports[0], "--take-over")
+    refused = outcome([*take_over, "--from", snapshot / "kv"])
+    assert refused.returncode == 1 and "the store has gone back" in refused.stderr
+    done = outcome([*take_over, "--from", vault / "kv"])
+    assert done.returncode == 0 and "lost" not in done.stderr
+
+    key = "/ccr/workloads/kv"
+    created = json.loads(etcdctl(west, "get", "-w", "json", key))["kvs"][0]["create_revision"]
+    assert str(vault) in etcdctl(west, "get", f"--rev={created}", key)
 
 
 @pytest.mark.parametrize("which, store", [("kv", "folder"), ("--all", "folder"), ("--all", "s3")])
@@ -236,7 +289,7 @@ def test_an_old_site_needs_no_etcd_to_halt(scope, binaries, tmp_path, then):
         signal_host(east, "etcd2", signal.SIGCONT)
     if then == "failover":
         status = east.control.command("status")
-        wait_for("its successor", lambda: "another site has taken it over" in outcome(status).stdout, 60)
+        wait_for("its successor's halt", lambda: "handed over" in outcome(status).stdout, 60)
         (url / "README").unlink()
         archiver.restart()
     assert archiver.wait(60) == 0 and (url / "README").exists() == (then == "calm")

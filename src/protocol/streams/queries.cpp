@@ -11,11 +11,17 @@ constexpr size_t kMaxWaiting = 16;
 
 }  // namespace
 
-void Queries::add(EventKind kind, Bytes data, OnAnswer on_answer) {
+void Queries::add(EventKind kind, Bytes data, OnAnswer on_answer, Id id) {
   if (data.size() > kMaxEventData) return on_answer(fail("the request is too long"));
   if (waiting_.size() >= kMaxWaiting)
     return on_answer(fail("its program has yet to answer earlier requests"));
-  waiting_.push_back({kind, std::move(data), std::move(on_answer)});
+  waiting_.push_back({kind, std::move(data), std::move(on_answer), id});
+}
+
+bool Queries::withdraw(Id id) {
+  if (fed_as_ && waiting_.front().id == id) return false;
+  std::erase_if(waiting_, [&](const Query& query) { return query.id == id; });
+  return true;
 }
 
 std::optional<Event> Queries::next() const {

@@ -15,7 +15,9 @@ class Queries {
   using OnAnswer = std::function<void(Result<Bytes>)>;
   static constexpr size_t kMaxAnswerSize = 512 * kMiB;
 
-  void add(EventKind kind, Bytes data, OnAnswer on_answer);  // which must not call back
+  using Id = uint64_t;
+  void add(EventKind kind, Bytes data, OnAnswer on_answer, Id id = 0);  // that must not call back
+  bool withdraw(Id id);  // false if the guest has it already, and may yet act on it
 
   // They go to the guest one at a time, so that there is only one answer to hold.
   std::optional<Event> next() const;
@@ -28,6 +30,7 @@ class Queries {
     EventKind kind;
     Bytes data;
     OnAnswer on_answer;
+    Id id = 0;
   };
 
   std::deque<Query> waiting_;

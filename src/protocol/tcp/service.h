@@ -73,6 +73,8 @@ class Service {
   void set_lease(Time until) { claims_.set_lease(until); }  // no successor starts before then
   // While an earlier owner may not know that it is deposed, the address is announced again and again.
   void set_contested(bool is_contested) { claims_.set_contested(is_contested); }
+  // The address may be another site's now. It then serves its open connections, and says nothing else.
+  void set_dormant(bool is_dormant);
   // The guest or its replicas are working off a backlog. Parked input is logged whole, beside the epoch that
   // consumes it, so it would lengthen the queue that it waits in.
   void put_off_parking(Time now) { commons_.behind_at = now; }
@@ -82,7 +84,9 @@ class Service {
   void on_socket_ready(ConnectionId id, bool is_readable, bool is_writable, bool has_hung_up, bool has_failed,
                        Time now);
   void on_segment(const Segment& segment, Time now);
-  void on_asked(const Neighbour& neighbour) { claims_.on_asked(neighbour); }
+  void on_asked(const Neighbour& neighbour) {
+    if (!is_dormant_) claims_.on_asked(neighbour);
+  }
   void reclaim();                          // a standby may have drawn the packets to itself, unheard
   void on_rival() { claims_.on_rival(); }  // another machine has claimed the address
 
@@ -131,6 +135,7 @@ class Service {
   uint64_t unconfirmed_bytes_ = 0;
   bool is_listening_ = false;
   bool is_started_ = false;
+  bool is_dormant_ = false;
   std::deque<Commit> commits_;
   std::deque<std::pair<Time, Connection*>> lingerers_;
   std::vector<Connection*> being_served_;

@@ -2,11 +2,22 @@
 
 Trigger: a `ccr delete` was killed, which leaves the workload halted. In the control a hand-over has halted it
 instead. Its archiver ends, another site takes it over by force, and it is then taken back."""
+import signal
 import time
 
 from archive_lib import archiver, await_well, second_site
 from lab import Counter, Kv, main, now, say, until
 from ops_lib import Command
+
+
+def is_frozen_in_its_halt(lab, command, counter):
+    if now() - (counter.sent or now()) < 0.03:
+        return False
+    command.send_signal(signal.SIGSTOP)
+    if lab.status()["state"] == "down":
+        return True
+    command.send_signal(signal.SIGCONT)
+    return False
 
 
 def scenario(lab, trigger):
@@ -17,7 +28,7 @@ def scenario(lab, trigger):
     await_well(lab)
     if trigger:
         command = Command(lab, "delete", "kv", "--yes").process
-        while now() - (counter.sent or now()) < 0.1 or lab.status()["state"] != "down":
+        while not is_frozen_in_its_halt(lab, command, counter):
             assert command.poll() is None, "the delete has ended"
             time.sleep(0.001)
         command.kill()
