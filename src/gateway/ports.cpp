@@ -120,6 +120,7 @@ Result<> Ports::listen(Port& port, const net::Address& address) {
     port.workload->change_ports({}, port.record().spec);
     port.workload->listen(std::move(listeners));
   } else {
+    port.counters->connected_at = Clock::now();  // it has missed nobody while it was drained
     port.workload = CCR_TRY(Workload::start(surroundings_, resolved, port.record(), *port.counters));
   }
   return {};

@@ -53,6 +53,19 @@ TEST_F(PortsTest, AGatewayThatStartsDrainedReportsNoLinkAsLost) {
   EXPECT_THAT(page(), HasSubstr("ccr_gateway_connected"));
 }
 
+TEST_F(PortsTest, AGatewayThatWasLongDrainedGetsTimeToReachAPrimary) {
+  protocol::Record unreachable = record(7);
+  unreachable.primary.address = "127.0.0.1:1";
+  ports.set_draining(true);
+  after({.changed = {unreachable}});
+  const auto counters = std::const_pointer_cast<WorkloadCounters>(metrics.workloads().at(0));
+  const Time undrained = Clock::now();
+  counters->connected_at = undrained - 4s;
+  ports.set_draining(false);
+  after({});
+  EXPECT_FALSE(counters->misses_primary(undrained));
+}
+
 TEST_F(PortsTest, ADrainedGatewayReportsAMissedPrimaryWhileItHasClients) {
   ports.set_draining(true);  // so no thread runs, and the counters are the test's
   after({.changed = {record(7)}});
