@@ -14,7 +14,7 @@ No call says "I have loaded", so any rule is a guess. These were weighed:
 | Demand that it reads every file that the old one wrote | Nobody reads a log, so nearly every restart would need force, which then says nothing |
 | **Go by its threads and by its reads together** | Chosen |
 
-The layer knows which files the old program left, and which of those the new one has read. While a thread runs or sleeps, the start goes on, until for some time the program has neither read such a file nor taken memory:
+The layer knows which files the old program left, and which of those the new one has read. While a thread runs or sleeps, the start goes on, until for some time the program has neither got further in such a file, nor taken memory while a thread computes. Memory counts only for 20 s after the last such read (bug 13404):
 
 | It has read | A thread computes, or it has yet to listen as the old one did | Threads only sleep or spin |
 |---|---|---|
@@ -22,7 +22,7 @@ The layer knows which files the old program left, and which of those the new one
 | Some | 10 s, then a doubt | 1 s |
 | All | 3 s, then a doubt if it has yet to listen | 0.1 s |
 
-A sleep that would end after the limit is not waited for. A wait for a peer cannot be, and is a doubt in the same cases. So is a dial that blocks its thread, unless all files are read and another thread awaits clients.
+A sleep that would end after the limit is not waited for. No alarm rings while a peer is awaited (bug 13405). A wait for a peer cannot be waited out, and is a doubt in the same cases. So is a dial that blocks its thread, unless all files are read and another thread awaits clients.
 The first version cleared any program that had read all its files. A model tester beat that with one that reads its journal into a buffer, and dials before it replays that (bug 13315).
 A long load is followed for as long as it gets on, within `--timeout`, and a server whose threads all wait properly pauses no longer than before.
 

@@ -127,6 +127,8 @@ def test_a_restart_awaits_a_load_that_comes_late(scope, cluster, binaries):
         ("listen_and_replay_after_a_dial", "wait for a peer"),
     ]:
         assert words in expect(cluster, 1, "upgrade", "app", "--restart", "--", program, case)
+    for case in "log_for_good", "give_a_peer_a_second":
+        expect(cluster, 0, "upgrade", "app", "--restart", "--check", "--force", "--", program, case)
     assert notes(client, "replay") == ["'its own'"]
 
 

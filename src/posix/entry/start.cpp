@@ -15,6 +15,7 @@ namespace {
 
 // For how long a program that listens may go on loading, before it counts as started all the same.
 constexpr Duration kLoadingBesideOthers = 1s, kLoadingBetweenPolls = 3s;
+constexpr Duration kLongestBuilding = 20s;  // for which more memory counts as progress, after its last read
 
 // To listen as it starts gives a thread a request. One that never waits must at least look for clients.
 bool is_listener_busy(Duration listened) {
@@ -66,8 +67,8 @@ bool may_load_after_dial() {
   return load_progress().must_listen && is_idle() && on_sockets <= dials;
 }
 
-// Since it last read a file that it was left, or took more memory. A server may sleep, spin or compute for
-// good, and its clients wait meanwhile.
+// Since it last got further in a file that it was left, or took more memory as it worked. A server may sleep,
+// spin or compute for good, and its clients wait meanwhile.
 Duration patience_with(Activity activity) {
   if (activity == Activity::kWorks || has_yet_to_listen()) return has_loaded_all() ? 3s : 10s;
   return has_loaded_nothing() ? 3s : has_loaded_all() ? 100ms : 1s;
@@ -77,19 +78,27 @@ void doubt(channel::UnfinishedStart why) { report(Reason::kSetback, static_cast<
 
 // Until every thread has waited. What cannot be waited for is a doubt, which the host weighs.
 void await_load() {
-  Moment last_progress = now();
+  Moment last_read = now(), last_progress = last_read;
   size_t least_free = runtime::free_bytes();
   uint64_t reads = load_progress().reads;
   Activity activity = activity_of_threads();
   for (; activity != Activity::kNone; activity = activity_of_threads()) {
     const Moment limit = last_progress + patience_with(activity);
     if (now() >= limit || (is_idle() && next_alarm() > limit)) break;
-    run_without_input();
+    if (!ClientStream::does_any_await_peer()) {
+      run_without_input();
+    } else if (activity == Activity::kWorks) {  // with no alarms, since a peer cannot answer yet
+      run_ready_threads();
+      run_busy_thread();
+    } else {
+      break;
+    }
     scratch().has_listened = has_listener();
-    if (runtime::free_bytes() >= least_free && load_progress().reads == reads) continue;
-    last_progress = now();
-    least_free = std::min(least_free, runtime::free_bytes());
-    reads = load_progress().reads;
+    if (std::exchange(reads, load_progress().reads) != load_progress().reads)
+      last_progress = last_read = now();
+    if (runtime::free_bytes() >= least_free) continue;
+    least_free = runtime::free_bytes();
+    if (activity == Activity::kWorks && now() < last_read + kLongestBuilding) last_progress = now();
   }
   if (load_progress().files == 0 || (activity == Activity::kNone && !ClientStream::does_any_await_peer()))
     return;

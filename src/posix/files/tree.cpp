@@ -73,11 +73,12 @@ void Node::touch() {
     is_written = contents.size() != 0 || is_asked_to_end();
 }
 
-void Node::note_read(bool reaches_end) {
-  if (!awaits_load || !runtime::is_starting()) return;
+void Node::note_read(size_t end) {
+  if (!awaits_load || end <= loaded_to || !runtime::is_starting()) return;
   ++progress.reads;
-  awaits_load = !reaches_end;
-  progress.loaded += reaches_end ? 1 : 0;
+  loaded_to = end;
+  awaits_load = end < contents.size();
+  progress.loaded += awaits_load ? 0 : 1;
 }
 
 bool Node::holds_a_written_file() const {

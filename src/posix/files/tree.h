@@ -15,7 +15,7 @@ struct Node : std::enable_shared_from_this<Node> {
   bool is_folder() const { return S_ISDIR(mode); }
   bool allows(mode_t owners_rights) const { return (mode & owners_rights) == owners_rights; }
   void touch();  // after each change of its contents
-  void note_read(bool reaches_end);
+  void note_read(size_t end);
   void describe(struct stat& status) const;
 
   // Of a folder.
@@ -32,6 +32,7 @@ struct Node : std::enable_shared_from_this<Node> {
   bool is_zone = false;      // as ccr has put it there
   bool is_given = false;     // by --file or `ccr cp`, and unchanged since, whatever its times say
   bool awaits_load = false;  // an earlier program has left it, and this one has not read it to its end
+  size_t loaded_to = 0;      // its furthest read meanwhile
   String target;             // of a symbolic link
   Entries entries;           // of a folder, like the next two
   Map<long, const Entries::value_type*> listing;  // by a position that outlasts the other entries
@@ -77,7 +78,7 @@ String path_of(std::shared_ptr<Node> folder);  // empty for the root; it must no
 struct LoadProgress {
   size_t files = 0;
   size_t loaded = 0;
-  uint64_t reads = 0;
+  uint64_t reads = 0;        // that got further in a file
   bool must_listen = false;  // since that one did
 };
 LoadProgress& load_progress();

@@ -186,7 +186,7 @@ long map(uintptr_t address, size_t size, int protection, int flags, int fd, long
     wish.may_be_writable = !is_shared || file->may_write();
     if (!file->may_read() || (wish.is_writable && !wish.may_be_writable)) return -EACCES;
     if (const long error = check_untrimmed(*file->node, offset)) return error;
-    file->node->note_read(true);
+    file->node->note_read(SIZE_MAX);
     (is_shared ? wish.file : wish.source) = file->node;
     file->node->has_private_mappings |= !is_shared;
     if (file->node->has_private_mappings && would_go_stale(wish))

@@ -1,6 +1,7 @@
 // Programs for a restart, which come to the file "journal" only after something else. Their load then fails.
 #include <arpa/inet.h>
 #include <fcntl.h>
+#include <poll.h>
 
 #include <chrono>
 #include <thread>
@@ -52,6 +53,25 @@ CASE(load_after_many_refusals) {
     close(fd);
   }
   listen_beside([] {});
+}
+
+// These two do start.
+CASE(log_for_good) {
+  listen_beside([] {
+    const int journal = open("journal", O_RDONLY), log = open("log", O_WRONLY | O_CREAT, 0600);
+    for (std::string line(4096, '.');; std::this_thread::sleep_for(20ms)) {
+      pread(journal, line.data(), 1, 0);
+      write(log, line.data(), line.size());
+    }
+  });
+}
+
+CASE(give_a_peer_a_second) {
+  const sockaddr_in address{AF_INET, htons(9), {htonl(INADDR_LOOPBACK)}};
+  pollfd peer{socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0), POLLIN};
+  SHOW(connect(peer.fd, reinterpret_cast<const sockaddr*>(&address), sizeof address));
+  if (poll(&peer, 1, 1000) == 0) _exit(3);
+  pause();
 }
 
 void dial_and_fail_to_load() {

@@ -49,6 +49,8 @@ def scenario(lab, trigger):
     assert ask("next") == "order 1, limit 500"
     arguments = (9000, 2000 if trigger else -1, *["exit"] * ("--exit" in sys.argv))
     code, text = lab.ccr("upgrade", "kv", "--restart", "--", server, *arguments)
+    if code != 0 and "before its start was over" in text:  # the doubt of bug 13315
+        code, text = lab.ccr("upgrade", "kv", "--restart", "--force", "--", server, *arguments)
     answer = ask("next")
     say(code, text, answer)
     return (code != 0 or answer != "order 2, limit 500") and (
