@@ -57,7 +57,6 @@ None of these has been shown to lose a reply or to give a wrong one. Each goes o
 - A restart with a larger `--memory` kills a running child, such as Redis's BGSAVE, and fails. Its message asks for a larger `--memory`.
 - If a host dies while a copy ends, the message blames the program and suggests `signal TERM --force`.
 - A failed `dlsym` in a copy's ending fails a restart even with force, though it is most often a probe.
-- A library's archive knows nothing of its `.so`'s `--defsym`. Exported inline functions of one name that differ, which C++ forbids, may bind otherwise in a guest.
 - CMake's `INTERPROCEDURAL_OPTIMIZATION` fails to build a static library, since CMake takes `ccr-` for a toolchain's prefix. Setting `CMAKE_CXX_COMPILER_AR` and `CMAKE_CXX_COMPILER_RANLIB` gets round it.
 - `-Wl,--exclude-libs,libstdc++.a` leaves a program without a guest.
 - A `create` while the only other disk is away waits until it is back, but blames "no host has room for a witness", and `doctor` calls the cluster one of a single disk.
