@@ -138,3 +138,30 @@ It must ask something that did not go back with the store.
 | Refuse whenever the hosts cannot be asked | Two sites with their own secrets could move only by force, which would then mean nothing |
 
 A plain restore names its moment, and promises no more. What is left is a take-over whose old hosts cannot be asked, and `tests/open_bugs` has its script.
+
+## 606: disks that are one behind a hypervisor
+
+**The argument.** A guest kernel sees only what the hypervisor answers. Take a cluster whose two virtual disks are two files on two drives, and move one file to the other's drive while both machines are paused. Every byte that either kernel can read is the same, and a hypervisor may delay any answer. So for each run on two drives there is a run on one that no program can tell from it. ccr must release replies in the first, and so does in the second. A RAID controller or a storage network is the same case.
+
+| Attempt | Verdict |
+|---|---|
+| Compare serial numbers or world-wide names | They name the virtual disk, so two files on one drive differ. And the test machine's serial number is the constant `overlayblk`, so equal ones prove nothing either |
+| Compare file systems' UUIDs | The same: equal for machines from one image, and different for two volumes on one drive |
+| Load one disk, and time the other | A cache or a limit on each volume hides the sharing, and a shared link fakes it. It would also stall a witness on purpose |
+| Count a rack as one disk | That is `--survive rack`, with which an operator can say what ccr cannot see |
+
+The argument left out containers, whose kernel does know. That was [bug 10602](bugs/bug-10602-containers-hide-a-shared-disk.md).
+
+## 615: a bit flips on the primary, and is read before a check
+
+**The argument.** If the guest loads a word that has flipped, what it then stores and sends are ordinary results of ordinary instructions. Replicas apply those and run nothing. There is a run with sound memory in which a program stores the same, so only a second copy of that word, compared at the load, can tell the two apart.
+
+| Attempt | Verdict |
+|---|---|
+| Check each page that an epoch has written against its last hash | It catches a flip that a write would copy, but not one in a page that is only read. That is the case which gives a wrong answer |
+| Check each page that an epoch has read | Only stores are instrumented. Finding reads takes a fault for each page and epoch, and a flip just after the check still passes |
+| Hash the whole image before each release | 16 GiB at 10 GB/s is 1.6 s a reply. A word that was read and then overwritten still passes |
+| Run the guest on the standby too, and compare the output | That would close it, and is another design: it needs deterministic guests, and the standby's host would need twenty guests' cores |
+| Keep each word twice, and compare at each load | That is what error-correcting memory does, with no cost in time. The manual demands it |
+
+These were reasoned, and not built. The argument left out bytes that ccr itself holds and no guest computes with. Those now have checksums ([bug 10605](bugs/bug-10605-verify-passes-other-held-output.md)).

@@ -12,5 +12,5 @@
 | **Ask a host that is not listed** | Chosen. The swap fails without an answer, and is tried again |
 
 - **A wrong guess:** that a witness's boot is its host's, and so could tell a stale entry. Each opening of a copy draws its own.
-- **What is left:** only that primary's host knows, until the other is listed. And a host that is killed, moved and started within the 5 s of its old entry is taken for that entry.
+- **What was left** is fixed as [bug 10601](bug-10601-moved-folder-counts-as-a-second-disk.md).
 - **Test:** `test_a_folder_that_moved_to_the_other_disk_counts_so_before_its_host_is_listed`.

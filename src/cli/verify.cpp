@@ -90,13 +90,13 @@ class VerifyCommand : public ClusterCommand {
     }
     for (const std::string& line : align(rows)) say("{}", line);
 
-    if (copies.size() < 2) return fail("{} has no replica to compare with", name_);
     if (has_difference(verification))
       return fail("the copies of {} differ at epoch {}", name_, verification.epoch);
     for (const CopyDigest& copy : copies) {
       if (!copy.error.empty())
         return fail("the copy of {} on {} was not compared: {}", name_, copy.host, copy.error);
     }
+    if (copies.size() < 2) return fail("{} has no replica to compare with", name_);
     say("all {} copies of {} are equal at epoch {}", copies.size(), name_, verification.epoch);
     return {};
   }

@@ -51,6 +51,13 @@ class Copy final : private protocol::Environment {
     return leader_->offer_image(next, std::move(patch));
   }
 
+  // Of a copy in memory. An heir goes on with its predecessor's publisher, if it has one, and then sends
+  // what the programs that made its image have published.
+  std::shared_ptr<Publisher> publisher() const { return leader_->publisher(); }
+  void inherit_datagrams(std::shared_ptr<Publisher> publisher, protocol::Datagrams opening) {
+    leader_->inherit_datagrams(std::move(publisher), std::move(opening));
+  }
+
   void accept(const nlohmann::json& hello, net::Incoming incoming);
   Result<control::CopyReport> report();
   void when_current(net::Task task);  // at once, or when a primary that rests has heard its replicas (Q4)
@@ -116,6 +123,7 @@ class Copy final : private protocol::Environment {
   void run_guest() override { leader_->run_guest(); }
   bool push_event(const Event& event) override { return leader_->push_event(event); }
   std::optional<std::vector<ConnectionId>> open_connections() override { return leader_->open_connections(); }
+  bool is_publishing(Time now) override { return leader_->publisher()->backlog(now).has_value(); }
   protocol::LateArrivals& late_arrivals() override { return services_.late_arrivals; }
   void send_pulse(const protocol::Member& to, const protocol::Pulse& pulse) override;
   bool may_repair(size_t replicas) override {

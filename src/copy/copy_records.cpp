@@ -11,15 +11,15 @@ namespace {
 constexpr Duration kAwaitedNoteLimit = 2s;
 constexpr Duration kReportLimit = 500ms;  // replies wait meanwhile
 
-// A host serves before etcd lists it, and its folder may have moved since it last ran.
+// A replica's folder may have moved since its host last ran, which etcd's entry need not show yet.
 Result<> learn_disks(Services& services, const protocol::Record& record,
-                     const std::vector<protocol::Member>& witnesses) {
+                     const std::vector<protocol::Member>& replicas) {
   notary::Roster& roster = services.notaries.roster();
   CCR_TRY(roster.refresh_for(record));
-  for (const protocol::Member& witness : witnesses) {
-    if (roster.lists(witness.host)) continue;
-    const control::Client host(services.security, witness.address, services.workers.stop_token());
-    roster.learn_disk(CCR_TRY(host.report(record.spec.id, kReportLimit)).host);
+  for (const protocol::Member& replica : replicas) {
+    if (CCR_TRY(roster.ask_housing(replica.address))) continue;
+    const control::Client host(services.security, replica.address, services.workers.stop_token());
+    roster.believe(CCR_TRY(host.report(record.spec.id, kReportLimit)).host);
   }
   return {};
 }
@@ -50,11 +50,11 @@ void Copy::lookup() {
   });
 }
 
-// A witness counts from the swap that names it, or its restart. So its disk must be known by then (W6).
+// A replica counts from the swap that names it, or its restart. So its disk must be known by then (W6).
 void Copy::swap(const protocol::Record& record, int64_t expected_revision) {
-  std::vector<protocol::Member> news = record.witnesses();
-  std::erase_if(news, [known = node_->record().members()](const protocol::Member& witness) {
-    return std::ranges::count(known, witness) > 0;
+  std::vector<protocol::Member> news = record.replicas;
+  std::erase_if(news, [known = node_->record().members()](const protocol::Member& replica) {
+    return std::ranges::count(known, replica) > 0;
   });
   const bool has_news = record.primary.id == member_.id &&
                         (!services_.notaries.roster().has_looked_for(record) || !news.empty());

@@ -28,6 +28,7 @@ struct Bequest {
 class PrimaryDriver final : private Driver {
  public:
   PrimaryDriver(const Parts& parts, peers::Peers& peers, Spill& spill, MemoryStorage& memory, Rejoin& rejoin);
+  ~PrimaryDriver();
 
   Result<> start_guest(const std::string& files_hash);  // of a new workload
   Result<bool> guest_started() { return driver_->started(); }
@@ -53,6 +54,10 @@ class PrimaryDriver final : private Driver {
   Result<Bequest> offer_image(const protocol::Spec& next, ImagePatch patch);
   OldImage give_up_image();
 
+  // primary_driver_datagrams.cpp; likewise.
+  const std::shared_ptr<Publisher>& publisher() const { return publisher_; }
+  void inherit_datagrams(std::shared_ptr<Publisher> publisher, protocol::Datagrams opening);
+
   // primary_driver_renewal.cpp
   std::shared_ptr<const void> begin_comparison() { return comparisons_; }
   void accept_renewal(protocol::CopyId witness, net::Incoming incoming);
@@ -77,6 +82,8 @@ class PrimaryDriver final : private Driver {
   Result<> may_renew(protocol::CopyId witness);
   void watch_waits(protocol::Primary& primary, Time now);
   void count_sent(Time now);
+  Time publish(protocol::Primary& primary);
+  void give_up_datagrams_if_replaced();
 
   peers::Peers& peers_;
   Spill& spill_;
@@ -93,7 +100,9 @@ class PrimaryDriver final : private Driver {
   Time upgrade_blamed_until_{};
   std::optional<AddressServer> address_;  // if its workload has one
   uint64_t address_id_ = spec_.address_id;
-  Publisher publisher_{note};
+  std::shared_ptr<Publisher> publisher_ = std::make_shared<Publisher>();
+  protocol::Datagrams opening_;  // until it leads
+  protocol::Term published_in_ = 0;
   bool has_messages_ = false;  // since the last step
   std::optional<Time> last_crash_;
 

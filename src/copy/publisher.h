@@ -1,10 +1,12 @@
-// Sends a primary's released datagrams to the destinations of --publish. The guest is not trusted, so this is
-// the check that counts. It belongs to the copy's thread, which calls it after the replies have gone.
+// Sends a workload's released datagrams to the destinations of --publish, each of which has a queue of its
+// own. The guest is not trusted, so this is the check that counts.
+//
+// What waits outlasts its term if the next one is on this host: after a crash, or with an heir, whose thread
+// then shares this. So any thread may call. Every datagram that it drops is counted in a note.
 #pragma once
 
-#include <functional>
 #include <map>
-#include <set>
+#include <mutex>
 
 #include "base/fd.h"
 #include "net/socket.h"
@@ -14,26 +16,50 @@ namespace ccr::copy {
 
 class Publisher {
  public:
-  explicit Publisher(std::function<void(const std::string&)> note) : note_(std::move(note)) {}
+  using Note = std::function<void(const std::string&)>;
 
-  // Returns when to call again.
-  Time send(protocol::Datagrams& datagrams, const std::vector<std::string>& listed, Time now);
+  // Whether no other primary has come between. If one has, the datagrams that wait are older than its.
+  bool begin_term(protocol::Term term);
+  // Takes those of the epochs that have ended, and sends what it may. Returns when to call again.
+  Time send(protocol::Term term, protocol::Datagrams& datagrams, const std::vector<std::string>& listed,
+            const Note& note);
+  void on_term_elsewhere(protocol::Term term, const Note& note);
+  void give_up(const Note& note);  // no primary will follow here
+
+  // The bytes that wait here, or 0 if only the kernel has some. A destination that takes none is left out.
+  std::optional<uint64_t> backlog(Time now);
 
  private:
+  using Waiting = protocol::Datagrams::Waiting;
   struct Destination {
+    std::deque<std::shared_ptr<const Waiting>> queue;
+    uint64_t bytes = 0;
     net::SocketAddress address;
     Fd socket;
     int hops = -1;
+    Time last_sent{};
+    std::optional<Time> full_since;  // its socket
+  };
+  struct Drops {
+    uint64_t unreported = 0;
+    Time next_report{};
   };
 
-  Result<Destination*> open(const std::string& name);
-  bool send_to(const std::string& name, const Datagram& datagram);  // false if its socket has no room
-  void note_once(const std::string& text);
+  void follow_list(const std::vector<std::string>& listed);
+  void enqueue(Waiting taken);
+  void pop(Destination& from);
+  Time serve(const std::string& name, Destination& to, const protocol::Datagrams::Licence& licence);
+  static Result<> prepare(const std::string& name, Destination& to, int hops);
+  void drop_all();
+  void count_drops(const std::string& cause, uint64_t count);
+  Time report_drops(const Note& note, Time now);
 
-  std::function<void(const std::string&)> note_;
-  std::map<std::string, Destination> destinations_;
-  std::set<std::string> noted_;
-  size_t next_destination_ = 0;  // of the first datagram
+  std::mutex mutex_;
+  protocol::Term term_ = 0;
+  std::vector<std::string> listed_;
+  std::map<std::string, Destination, std::less<>> destinations_;
+  uint64_t bytes_ = 0;                  // a datagram for several destinations is kept once
+  std::map<std::string, Drops> drops_;  // by their cause
 };
 
 }  // namespace ccr::copy

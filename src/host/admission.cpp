@@ -249,9 +249,11 @@ Result<> admit_seeded(Services& services, Copies& copies, const control::Admissi
                       const Seed& seed) {
   CCR_TRY(check_host(services, admission));
   const std::shared_ptr<image::Image> image = CCR_TRY(services.memory.create_image(admission.spec));
-  const protocol::Streams streams = CCR_TRY(seed(image));
+  protocol::Datagrams published;
+  const protocol::Streams streams = CCR_TRY(seed(image, published));
   const CopyRef added = CCR_TRY(copies.add(admission.spec, admission.member, [&](Copy& copy) -> Result<> {
     copy.start_seeded(image);
+    copy.inherit_datagrams(nullptr, std::move(published));
     return {};
   }));
   return discard_on_error(added, record_and_lead(services, added, streams, admission.archive));

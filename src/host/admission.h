@@ -23,7 +23,8 @@ void take_stock(Services& services, Copies& copies);
 Result<control::CopyReport> salvage(Services& services, Copies& copies, protocol::CopyId id, bool keep);
 
 // A new workload, whose empty image `seed` fills in place of ccr_on_start.
-using Seed = std::function<Result<protocol::Streams>(const std::shared_ptr<image::Image>&)>;
+using Seed = std::function<Result<protocol::Streams>(const std::shared_ptr<image::Image>&,
+                                                     protocol::Datagrams& published)>;
 Result<> admit_seeded(Services& services, Copies& copies, const control::Admission& admission,
                       const Seed& seed);
 

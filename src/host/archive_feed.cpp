@@ -87,7 +87,7 @@ class FeedServer {
   Result<archive::PrimaryState> read_primary(const CopyRef& reference) {
     const UnixMicros now = services_.clock->now() / 1us;
     return reference.call([&](Copy& copy) -> Result<archive::PrimaryState> {
-      const protocol::Primary* primary = copy.primary();
+      protocol::Primary* primary = copy.primary();
       if (primary == nullptr) return fail("it does not lead");
       const protocol::Status status = primary->status(Clock::now());
       if (status.state == protocol::Status::State::kHolding)
@@ -95,7 +95,7 @@ class FeedServer {
       return archive::PrimaryState{{primary->term(), primary->released()},
                                    generation_of(copy.node()->record()),
                                    now,
-                                   primary->gateways().has_served()};
+                                   primary->has_served()};
     });
   }
 

@@ -9,11 +9,14 @@
 #include <fstream>
 #include <sstream>
 
+#include "notary/service.h"
+
 namespace ccr::host {
 namespace {
 
 // A container cannot see the folder beneath its root. The containers of one machine have those in one place.
 constexpr const char* kHiddenOverlay = "overlay";
+constexpr Duration kLookInterval = 2s;
 
 struct Mount {
   std::string type;
@@ -21,12 +24,35 @@ struct Mount {
   std::string options;  // of its file system
 };
 
-std::string first_line(const Path& file) {
-  std::string line;
-  std::ifstream stream(file);
-  std::getline(stream, line);
-  return line;
-}
+// A file that is missing says something of a device. One that this process lacks the means to open does not.
+class Files {
+ public:
+  std::ifstream open(const Path& file) {
+    std::ifstream stream(file);
+    if (!stream) note(errno);
+    return stream;
+  }
+  std::string first_line(const Path& file) {
+    std::string line;
+    std::ifstream stream = open(file);
+    std::getline(stream, line);
+    return line;
+  }
+  template <typename T>
+  T or_none(Result<T> opened) {
+    if (opened) return std::move(*opened);
+    note(opened.error().code);
+    return {};
+  }
+  Result<> outcome() const {
+    return is_short_ ? fail("too few descriptors or too little memory to look at the disks") : Result<>();
+  }
+
+ private:
+  void note(int error) { is_short_ |= error == EMFILE || error == ENFILE || error == ENOMEM; }
+
+  bool is_short_ = false;
+};
 
 // mountinfo has a space, a comma and the like as a backslash and three octal digits.
 std::string unescape(std::string_view text) {
@@ -52,11 +78,11 @@ std::string number_of(const struct statx& file) {
                                 : fmt::format("{}:{}", file.stx_dev_major, file.stx_dev_minor);
 }
 
-class Walk {
+class Walk : public Files {
  public:
   explicit Walk(const KernelFiles& kernel) : kernel_(kernel) {}
 
-  std::string whole_disk(const std::string& number) const {
+  std::string whole_disk(const std::string& number) {
     const Path device = kernel_.block_devices / number;
     return first_line(device / "partition").empty() ? number : first_line(device / "../dev");
   }
@@ -86,8 +112,7 @@ class Walk {
 
  private:
   void add_devices_in(const Path& folder, std::set<std::string>& found) {
-    for (const Path& link : list_directory(folder).value_or(std::vector<Path>()))
-      add_device(first_line(link / "dev"), found);
+    for (const Path& link : or_none(list_directory(folder))) add_device(first_line(link / "dev"), found);
   }
 
   // These file systems have numbers that name no disk.
@@ -101,8 +126,8 @@ class Walk {
     }
   }
 
-  Mount find_mount(uint64_t id) const {
-    std::ifstream lines(kernel_.mounts);
+  Mount find_mount(uint64_t id) {
+    std::ifstream lines = open(kernel_.mounts);
     for (std::string line; std::getline(lines, line);) {
       const size_t tail = line.find(" - ");
       if (!line.starts_with(fmt::format("{} ", id)) || tail == std::string::npos) continue;
@@ -125,10 +150,10 @@ class Walk {
     return {};
   }
 
-  static Path btrfs_devices(const Path& path) {
+  Path btrfs_devices(const Path& path) {
     btrfs_ioctl_fs_info_args info{};
-    const Result<Fd> file = open_file(path, O_RDONLY);
-    if (!file || ::ioctl(file->get(), BTRFS_IOC_FS_INFO, &info) != 0) return {};
+    const Fd file = or_none(open_file(path, O_RDONLY));
+    if (!file || ::ioctl(file.get(), BTRFS_IOC_FS_INFO, &info) != 0) return {};
     const auto part = [&](size_t from, size_t size) {
       return fmt::format("{:02x}", fmt::join(std::span(info.fsid).subspan(from, size), ""));
     };
@@ -139,6 +164,39 @@ class Walk {
   const KernelFiles& kernel_;
 };
 
+Duration read_clock(clockid_t clock) {
+  timespec time{};
+  ::clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+// The coarse clocks move together, so their difference is exact. A time namespace shifts the monotonic one.
+std::string name_start(const std::string& monotonic_offset) {
+  std::string clock;
+  int64_t seconds = 0;
+  int64_t nanoseconds = 0;
+  std::istringstream(monotonic_offset) >> clock >> seconds >> nanoseconds;
+  while (true) {
+    const Duration running = read_clock(CLOCK_MONOTONIC_COARSE);
+    const Duration start = read_clock(CLOCK_REALTIME_COARSE) - running;
+    if (read_clock(CLOCK_MONOTONIC_COARSE) == running)
+      return fmt::format("@{}", (start + std::chrono::seconds(seconds)).count() + nanoseconds);
+  }
+}
+
+void name_devices(const Devices& devices, const std::vector<std::string>& kernels,
+                  directory::HostInfo& host) {
+  host.device = kernels.front() + " " + devices.own;
+  host.lower_devices.clear();
+  host.behind_loops.clear();
+  for (const std::string& kernel : kernels) {
+    const auto in_full = [&](const std::string& device) { return fmt::format("{} {}", kernel, device); };
+    if (kernel != kernels.front()) host.lower_devices.push_back(in_full(devices.own));
+    std::ranges::transform(devices.lower, std::back_inserter(host.lower_devices), in_full);
+    std::ranges::transform(devices.behind_loops, std::back_inserter(host.behind_loops), in_full);
+  }
+}
+
 }  // namespace
 
 Result<Devices> find_devices(const std::vector<Path>& folders, const KernelFiles& kernel) {
@@ -148,27 +206,44 @@ Result<Devices> find_devices(const std::vector<Path>& folders, const KernelFiles
   for (const Path& folder : folders) walk.add_path(std::filesystem::absolute(folder), walk.devices.lower);
   walk.devices.own = walk.whole_disk(number_of(*first));
   walk.devices.lower.erase(walk.devices.own);
+  CCR_TRY(walk.outcome());
   return std::move(walk.devices);
 }
 
-void name_devices(const Devices& devices, directory::HostInfo& host, const KernelFiles& kernel) {
-  const std::string boot = first_line(kernel.boot_id);
-  if (boot.empty()) return;
-  const auto in_full = [&](const std::string& device) { return boot + " " + device; };
-  host.device = in_full(devices.own);
-  std::ranges::transform(devices.lower, std::back_inserter(host.lower_devices), in_full);
-  std::ranges::transform(devices.behind_loops, std::back_inserter(host.behind_loops), in_full);
+Result<> DeviceNames::put_in(directory::HostInfo& host) {
+  const Devices devices = CCR_TRY(find_devices(folders_, kernel_));
+  Files files;
+  const std::string boot = files.first_line(kernel_.boot_id);
+  const std::string start = name_start(files.first_line(kernel_.clock_offsets));
+  CCR_TRY(files.outcome());
+  if (starts_.empty() || starts_.back() != start) starts_.push_back(start);
+  if (starts_.size() > 2) starts_.erase(starts_.begin());
+  std::vector<std::string> kernels = starts_;
+  if (!boot.empty()) kernels.insert(kernels.begin(), boot);
+  name_devices(devices, kernels, host);
+  return {};
+}
+
+Result<Chores::Chore> watch_devices(DeviceNames names, const std::string& rack, notary::Service& notary) {
+  const auto look = [names = std::make_shared<DeviceNames>(std::move(names)), rack, &notary]() -> Result<> {
+    directory::HostInfo host{.rack = rack};
+    CCR_TRY(names->put_in(host));
+    notary.set_housing(notary::Housing::of(host));
+    return {};
+  };
+  CCR_TRY(look());
+  return Chores::Chore{kLookInterval, [look](const std::stop_token&) { std::ignore = look(); }};
 }
 
 void look_beneath_older_host(directory::HostInfo& host, const KernelFiles& kernel) {
   if (!host.version.starts_with("0.5.")) return;
-  const std::string prefix = first_line(kernel.boot_id) + " ";
-  if (!host.device.starts_with(prefix)) return;
+  const std::string boot = Files().first_line(kernel.boot_id);
+  if (!host.device.starts_with(boot + " ")) return;
   Walk walk(kernel);
-  walk.devices.own = host.device.substr(prefix.size());
+  walk.devices.own = host.device.substr(boot.size() + 1);
   walk.add_device(walk.devices.own, walk.devices.lower);
   walk.devices.lower.erase(walk.devices.own);
-  name_devices(walk.devices, host, kernel);
+  name_devices(walk.devices, {boot}, host);
 }
 
 }  // namespace ccr::host

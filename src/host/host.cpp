@@ -78,8 +78,6 @@ Result<directory::HostInfo> identify(const Services& services) {
                            .uplink_capacity = options.uplink_bytes_per_second,
                            .version = options.version};
   CCR_TRY(make_private_directory(services.data));
-  name_devices(CCR_TRY(find_devices({services.data, services.witness_folder(), services.data / "stopgaps"})),
-               host);
   if (host.has_role(Role::kPrimary) || host.has_role(Role::kStandby)) CCR_TRY(channel::check_kernel());
   return host;
 }
@@ -123,7 +121,8 @@ void route(Services& services, Copies& copies, Requests& requests, const nlohman
         });
   }
   if (purpose == peers::kBeatsPurpose) return services.beats.accept(hello, std::move(incoming));
-  if (purpose == notary::kPurpose) return services.notary->accept(std::move(incoming));
+  if (purpose == notary::kPurpose)
+    return services.notary->accept(std::move(incoming), hello.contains(notary::kWantsHousing));
   if (hello.at("purpose") == peers::kProbePurpose) return services.prober.accept(hello, std::move(incoming));
   const std::optional<CopyRef> target = find_addressee(copies, hello);
   if (!target) return incoming.refuse(std::string(wording::kNoSuchCopy));
@@ -169,6 +168,9 @@ Result<> serve(Services& services, Copies& copies, Requests& requests, int lock_
                const std::stop_token& stop) {
   HeapTrimmer heap(services.memory.capacity() / kMemoryPerPooledByte);
   CCR_TRY(start_notary(services));
+  const DeviceNames devices({services.data, services.witness_folder(), services.data / "stopgaps"});
+  const Chores::Handle watching_disks =
+      services.chores.add(CCR_TRY(watch_devices(devices, services.options.rack, *services.notary)));
   services.datagrams = CCR_TRY(net::Datagrams::open(services.options.listen, services.security));
   copy::AgreedClock& clock =
       services.clock.emplace(services.directory, *services.datagrams, requests.describe_host().address);

@@ -5,7 +5,8 @@
 
 namespace ccr::host {
 
-void load_legacy_notes(Services& services);  // and from then on removes the records of deleted workloads
+// From then on it removes the records of deleted workloads, and reports what a forced recovery has lost.
+void load_legacy_notes(Services& services);
 void report_legacy_notes(Services& services, control::HostReport& report);
 
 }  // namespace ccr::host

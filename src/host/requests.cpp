@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/shortage.h"
+#include "base/stop.h"
 #include "base/units.h"
 #include "control/client.h"
 #include "host/admission.h"
@@ -20,6 +21,9 @@ namespace {
 using protocol::Role;
 
 constexpr uint64_t kMaxResyncs = 4;  // the first end sooner, and the live copies here are disturbed less
+constexpr uint64_t kShortBacklog = 256 * kKiB;  // of datagrams
+constexpr Duration kDrainLookInterval = 500ms;
+constexpr Duration kLongestDrain = 40s;  // a command waits a minute for its answer
 
 bool is_holding(const control::CopyReport& report) {
   return report.primary && report.primary->state == control::State::kHolding;
@@ -150,6 +154,7 @@ std::vector<std::shared_ptr<const control::CopyReport>> Requests::primaries() {
 
 directory::HostInfo Requests::describe_host(const std::vector<Census::Row>& rows) {
   directory::HostInfo host = identity_;
+  if (const auto housing = services_.notary->housing()) housing->put_in(host);
   host.memory_used = services_.memory.used();
   host.unusable = unusable().size();
   host.short_of_cpu = services_.is_short_of_cpu;
@@ -291,7 +296,26 @@ Result<> Requests::withdraw(protocol::WorkloadId workload) {
   return outcome;
 }
 
+// A backlog of datagrams leaves first, while the guest still serves, for as long as it shrinks.
 Result<> Requests::switchover(protocol::WorkloadId workload, bool may_settle_dispute) {
+  const auto publisher_of = [](Copy& copy) -> Result<std::weak_ptr<copy::Publisher>> {
+    return copy.publisher();
+  };
+  const CopyRef primary = CCR_TRY(find_primary(workload));
+  const std::weak_ptr<copy::Publisher> weak = CCR_TRY(primary.call(publisher_of));
+  const auto backlog = [&] {
+    const std::shared_ptr<copy::Publisher> publisher = weak.lock();
+    return publisher ? publisher->backlog(Clock::now()).value_or(0) : 0;
+  };
+  const Time limit = Clock::now() + kLongestDrain;
+  for (uint64_t last = UINT64_MAX, left = backlog();
+       left > kShortBacklog && left < last && Clock::now() < limit; last = std::exchange(left, backlog())) {
+    if (!sleep_unless_stopped(kDrainLookInterval, services_.workers.stop_token())) break;
+  }
+  return switch_over_now(workload, may_settle_dispute);
+}
+
+Result<> Requests::switch_over_now(protocol::WorkloadId workload, bool may_settle_dispute) {
   relay_log_now(services_, CCR_TRY(find_primary(workload)));
   if (!standby_checks_.failing(standbys_to_check(gather(workload))).empty())
     return fail("a switchover needs its replicas in sync: the standby cannot use etcd");

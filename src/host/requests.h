@@ -49,7 +49,7 @@ class Requests final : public control::Handler {
   Result<uint64_t> digest(protocol::CopyId copy, uint64_t index) override;
 
   // For the host's own ends. It fails while the copies differ, since a switchover then chooses between them.
-  Result<> hand_primary_on(protocol::WorkloadId workload) { return switchover(workload, false); }
+  Result<> hand_primary_on(protocol::WorkloadId workload) { return switch_over_now(workload, false); }
 
   control::HostReport survey(std::optional<protocol::WorkloadId> only = {});
   // For others to read: it says `protected` only once both hosts have been found to reach etcd, and others
@@ -64,6 +64,7 @@ class Requests final : public control::Handler {
   std::vector<control::UnusableCopy> unusable();
   control::HostReport gather(std::optional<protocol::WorkloadId> only);
   directory::HostInfo describe_host(const std::vector<Census::Row>& rows);
+  Result<> switch_over_now(protocol::WorkloadId workload, bool may_settle_dispute);
   Result<CopyRef> find_primary(protocol::WorkloadId workload);
   Result<> with_primary(protocol::WorkloadId workload,
                         const std::function<Result<>(protocol::Primary&)>& action);

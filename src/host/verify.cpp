@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "base/peer_errors.h"
 #include "base/thread.h"
 #include "control/client.h"
 
@@ -60,6 +61,24 @@ class ReplicaDigest {
 // An epoch ends once the guest's callback has returned and its replicas have made room.
 Duration epoch_limit(const CopyRef& primary) {
   return Duration(primary.current_spec().value_or(primary.spec()).hang_limit_ns) + kCollectWithin;
+}
+
+// No two copies need hold the same output and input, but each has checksums of what it was given. One that
+// fails gives way, or is replaced.
+Result<> check_streams(const CopyRef& reference) {
+  const auto streams_of = [](Copy& copy) -> Result<protocol::Streams> {
+    if (copy.primary() != nullptr) return copy.primary()->streams();
+    const protocol::Replica* replica = copy.node() != nullptr ? copy.node()->replica() : nullptr;
+    return replica != nullptr && replica->holding() ? replica->holding()->streams : protocol::Streams();
+  };
+  const protocol::Streams streams = CCR_TRY(reference.call(streams_of));
+  const Result<> sound = streams.check();
+  if (sound) return {};
+  reference.post([reason = sound.error().message](Copy& copy) {
+    if (copy.primary() != nullptr && !copy.primary()->stopping()) copy.primary()->stop(reason);
+    if (protocol::Replica* replica = copy.node()->replica()) replica->on_store_failed(reason);
+  });
+  return fail(Error::Kind::kDamagedCopy, "{} {}", wording::kDamagedCopy, sound.error().message);
 }
 
 Result<uint64_t> digest_primary(const CopyRef& primary, image::DigestScan& scan) {
@@ -130,6 +149,11 @@ void act_on(const CopyRef& primary, protocol::Term term, const std::vector<proto
 
 Result<control::Verification> verify_copies(Services& services, const CopyRef& primary,
                                             protocol::CopyId in_doubt) {
+  if (const Result<> sound = check_streams(primary); !sound) {
+    if (sound.error().kind != Error::Kind::kDamagedCopy) return tl::unexpected(sound.error());
+    return control::Verification{
+        0, {describe(primary.member().host, protocol::Role::kPrimary, tl::unexpected(sound.error()))}};
+  }
   await_laggards(primary);
   const auto comparison = CCR_TRY(primary.call(&Copy::begin_comparison));
   protocol::Term term = 0;
@@ -156,7 +180,7 @@ Result<control::Verification> verify_copies(Services& services, const CopyRef& p
 Result<uint64_t> digest_replica(const CopyRef& replica, protocol::Index index) {
   const auto take = [&](Copy& copy) -> Result<DigestWork> { return copy.storage().take_digest(index); };
   for (const Time deadline = Clock::now() + kCollectWithin; Clock::now() < deadline;) {
-    if (const DigestWork work = CCR_TRY(replica.call(take))) return work();
+    if (const DigestWork work = CCR_TRY(replica.call(take))) return check_streams(replica).and_then(work);
     std::this_thread::sleep_for(5ms);
   }
   return fail("it did not reach that epoch");

@@ -138,7 +138,7 @@ void Links::dial(const std::string& address) {
     const bool has_other_secret = closed.cause == net::Closed::Cause::kWrongSecret;
     on_lost(address, {closed.message, has_other_secret ? EKEYREJECTED : EHOSTUNREACH});
   };
-  peer.link = net::Link::dial(*loop_, security_, *parsed, {{"purpose", kPurpose}},
+  peer.link = net::Link::dial(*loop_, security_, *parsed, {{"purpose", kPurpose}, {kWantsHousing, true}},
                               {std::bind_front(&Links::on_frame, this, address), on_closed});
   peer.unanswered_beats = 0;
   peer.link.send({encode(Request{.body = Beat{}})});

@@ -9,6 +9,8 @@ using protocol::NoteRequest;
 using protocol::Signature;
 using protocol::SignRequest;
 
+constexpr uint64_t kMaxDevices = 16'384;
+
 std::string read_text(Reader& reader) { return std::string(as_text(reader.sized())); }
 uint64_t read_id(Reader& reader) { return reader.fixed<uint64_t>(); }
 
@@ -50,6 +52,18 @@ void read(Reader& reader, Deletion& deletion) { deletion = {read_id(reader)}; }
 void write(Writer& writer, const Query& query) { writer.fixed(query.workload); }
 void read(Reader& reader, Query& query) { query = {read_id(reader)}; }
 
+void write_texts(Writer& writer, const std::vector<std::string>& texts) {
+  writer.varint(texts.size());
+  for (const std::string& text : texts) writer.sized(as_bytes(text));
+}
+std::vector<std::string> read_texts(Reader& reader) {
+  std::vector<std::string> texts;
+  const uint64_t count = reader.varint();
+  if (count > kMaxDevices) reader.reject();
+  while (texts.size() < count && reader.ok()) texts.push_back(read_text(reader));
+  return texts;
+}
+
 void write(Writer& writer, const Presence& presence) {
   writer.sized(as_bytes(presence.self.host));
   writer.sized(as_bytes(presence.self.address));
@@ -58,12 +72,20 @@ void write(Writer& writer, const Presence& presence) {
   writer.fixed(presence.can_write);
   writer.fixed(presence.is_leaving);
   writer.fixed(presence.is_slow);
+  if (!presence.housing) return;
+  writer.sized(as_bytes(presence.housing->rack));
+  writer.sized(as_bytes(presence.housing->device));
+  write_texts(writer, presence.housing->lower_devices);
+  write_texts(writer, presence.housing->behind_loops);
 }
 void read(Reader& reader, Presence& presence) {
   presence.self = {read_text(reader), read_text(reader), read_id(reader), read_id(reader)};
   presence.can_write = read_flag(reader);
   presence.is_leaving = read_flag(reader);
   presence.is_slow = read_flag(reader);
+  if (reader.remaining() == 0) return;
+  presence.housing = std::make_shared<const Housing>(
+      Housing{read_text(reader), read_text(reader), read_texts(reader), read_texts(reader)});
 }
 
 void write(Writer& writer, const Signature& signature) {

@@ -4,11 +4,14 @@
 #include <variant>
 
 #include "base/error.h"
+#include "notary/housing.h"
 #include "protocol/record/notary.h"
 
 namespace ccr::notary {
 
 inline constexpr std::string_view kPurpose = "notary";  // in such a link's hello
+inline constexpr const char* kWantsHousing =
+    "housing";  // likewise, since 0.6.0 would refuse a Presence with it
 
 struct Beat {};  // answered by a Presence
 
@@ -35,6 +38,7 @@ struct Presence {
   bool can_write = false;
   bool is_leaving = false;
   bool is_slow = false;
+  std::shared_ptr<const Housing> housing{};  // if the hello asked for it, and the host can tell
 };
 
 struct Held {

@@ -35,8 +35,9 @@ class Roster {
   protocol::SharedDisks shared_disks(const protocol::Record& record);
   void take_interest(const std::string& host);          // the next refresh looks for it, wherever it is
   bool has_looked_for(const protocol::Record& record);  // the hosts of all its copies
-  bool lists(const std::string& host) { return listing()->find(host) != nullptr; }
-  void learn_disk(directory::HostInfo unlisted);   // by that host's own word
+  // Believes what those hosts last said of their disks and racks. Call it every second or so.
+  void listen_to(const protocol::Record& record);
+  void believe(directory::HostInfo report);        // of a host that has just answered
   uint64_t listings() const { return listings_; }  // how many it has read
   bool is_wanted() const { return is_wanted_; }
 
@@ -44,8 +45,13 @@ class Roster {
   Result<> refresh();
   void refresh_if_due();
   Result<> refresh_for(const protocol::Record& record);  // if any of its hosts has started since the last
+  // Whether the disk and rack of the process at that address are known now. One of 0.6.0 or before tells them
+  // only in its entry, if that is its own, or in a report.
+  Result<bool> ask_housing(const std::string& address);
 
  private:
+  static constexpr Duration kAnswerLimit = 500ms;
+
   struct Listing {
     std::vector<directory::HostInfo> hosts;  // by name
     std::set<std::string> sought{};          // by name too, unless it is the whole fleet's
@@ -60,6 +66,12 @@ class Roster {
     const directory::HostInfo* find(const std::string& name) const;
     bool covers(const std::string& name) const;
   };
+  // What a host said itself counts for more than an entry, for as long as that could outlast its process.
+  struct Word {
+    protocol::Notary speaker;
+    Housing housing;
+    Time heard;
+  };
   struct Seats {
     std::vector<protocol::Notary> well;  // of the best five that are not known to be unfit
     std::vector<protocol::Site> sites;
@@ -67,6 +79,12 @@ class Roster {
 
   std::shared_ptr<const Listing> listing();
   void want_refresh();
+  bool hear(const std::string& address);  // false unless it has told its housing
+  // These two need the mutex.
+  void take_word(const protocol::Notary& speaker, const Housing& housing);
+  std::vector<directory::HostInfo> with_words(std::vector<directory::HostInfo> hosts) const;
+  static void learn_housing(Listing& listing, const std::vector<directory::HostInfo>& hosts,
+                            const std::vector<directory::HostInfo>& answered);
   Result<> read_hosts(Listing& fresh);
   Seats best_seats(const protocol::Record& record);
   std::vector<directory::HostInfo> those_that_answer(const std::vector<directory::HostInfo>& hosts);
@@ -83,6 +101,7 @@ class Roster {
   std::function<void(directory::HostInfo&)> complete_;  // if it does
   Time next_refresh_{};
   std::map<std::string, Time> interests_;  // hosts, and when each was last asked about
+  std::map<std::string, Word> words_;      // by host
   Time next_search_{};                     // of the whole fleet, for a notary that has a new name
   Time last_missed_{};                     // a notary
 };

@@ -37,9 +37,11 @@ void Service::await_first_save(Duration at_most) {
   has_tried_.wait_for(lock, at_most, [&] { return last_outcome_.has_value(); });
 }
 
-void Service::accept(net::Incoming incoming) {
-  loop_.mailbox().post([this, incoming = std::move(incoming)]() mutable {
+void Service::accept(net::Incoming incoming, bool wants_housing) {
+  loop_.mailbox().post([this, wants_housing, incoming = std::move(incoming)]() mutable {
     const LinkId id = ++last_link_;
+    std::erase_if(wanting_housing_, [this](LinkId link) { return !links_.contains(link); });
+    if (wants_housing) wanting_housing_.insert(id);
     links_[id] = net::Link::accept(loop_, std::move(incoming),
                                    {std::bind_front(&Service::on_frame, this, id),
                                     [this, id](const net::Closed&) { links_.erase(id); }});
@@ -49,6 +51,16 @@ void Service::accept(net::Incoming incoming) {
 protocol::Notary Service::self() {
   const std::lock_guard lock(mutex_);
   return self_;
+}
+
+void Service::set_housing(Housing housing) {
+  const std::lock_guard lock(mutex_);
+  housing_ = std::make_shared<const Housing>(std::move(housing));
+}
+
+std::shared_ptr<const Housing> Service::housing() {
+  const std::lock_guard lock(mutex_);
+  return housing_;
 }
 
 std::optional<Error> Service::trouble() {
@@ -154,10 +166,10 @@ void Service::on_frame(LinkId link, ByteView frame) {
 }
 
 void Service::on_request(LinkId link, uint64_t id, const Request::Body& body) {
-  if (std::holds_alternative<Beat>(body)) return reply(link, {id, presence()});
+  if (std::holds_alternative<Beat>(body)) return reply(link, {id, presence(link)});
   if (std::holds_alternative<EtcdTest>(body)) {
     return test_etcd_([this, link, id, mailbox = loop_.mailbox()] {
-      mailbox.post([this, link, id] { reply(link, {id, presence()}); });
+      mailbox.post([this, link, id] { reply(link, {id, presence(link)}); });
     });
   }
   if (const auto* query = std::get_if<Query>(&body); query != nullptr && commit_)
@@ -186,7 +198,7 @@ Entries Service::select(const Query& query) const {
 
 void Service::on_query(LinkId link, uint64_t id, const Query& query) {
   for (auto& [workload, entry] : select(query)) reply(link, {id, Held{workload, std::move(entry)}});
-  reply(link, {id, presence()});
+  reply(link, {id, presence(link)});
 }
 
 GroupCommit::Answer Service::answer_to(LinkId link, uint64_t id) {
@@ -206,6 +218,9 @@ void Service::reply(LinkId link, const Reply& reply) {
   if (found->second.queued_bytes() > kMaxQueuedBytes) links_.erase(found);
 }
 
-Presence Service::presence() { return {self(), !trouble(), is_leaving_, slow_saves_ == kMaxSlowSaves}; }
+Presence Service::presence(LinkId link) {
+  return {self(), !trouble(), is_leaving_, slow_saves_ == kMaxSlowSaves,
+          wanting_housing_.contains(link) ? housing() : nullptr};
+}
 
 }  // namespace ccr::notary

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <set>
 #include <thread>
 
 #include "net/link.h"
@@ -20,13 +21,15 @@ class Service {
   Service(Path file, std::string host, std::string address, TestEtcd test_etcd = [](const auto&) {});
 
   void await_first_save(Duration at_most);  // or the first failure
-  void accept(net::Incoming incoming);
+  void accept(net::Incoming incoming, bool wants_housing = false);
 
   protocol::Notary self();
   std::optional<Error> trouble();            // why it cannot write
   Entries entries(const Query& query = {});  // waits for the links' thread, but never for the disk
   void tell(Request::Body request);          // as if it had come on a link, and needed no answer
   void set_leaving(bool is_leaving) { is_leaving_ = is_leaving; }
+  void set_housing(Housing housing);
+  std::shared_ptr<const Housing> housing();  // null until it is set
 
  private:
   using LinkId = uint64_t;
@@ -45,7 +48,7 @@ class Service {
   void on_query(LinkId link, uint64_t id, const Query& query);
   GroupCommit::Answer answer_to(LinkId link, uint64_t id);
   void reply(LinkId link, const Reply& reply);
-  Presence presence();
+  Presence presence(LinkId link);
 
   const Path file_;
   const TestEtcd test_etcd_;
@@ -54,11 +57,13 @@ class Service {
   std::mutex mutex_;
   std::condition_variable has_tried_;
   protocol::Notary self_;
+  std::shared_ptr<const Housing> housing_;
   std::optional<Result<>> last_outcome_;  // of the disk
 
   // The links' thread's.
   net::Loop loop_;
   std::map<LinkId, net::Link> links_;
+  std::set<LinkId> wanting_housing_;
   LinkId last_link_ = 0;
   std::optional<GroupCommit> commit_;  // once the file is open
   std::optional<Time> next_look_;      // while the disk is busy

@@ -41,8 +41,10 @@ void Node::become_primary(Inheritance inheritance, Time now) {
   inheritance.follows_outage =
       inheritance.restored_from != 0 || (suspicion_ && suspicion_->follows_outage(now));
   if (parting_) inheritance.guest_waits_until = restart_ration_.take(now);
-  has_served_nobody_ =
-      inheritance.holding.streams.progress() == 0 || (has_served_nobody_ && record().term == led_term_ + 1);
+  // No checkpoint shows whether a predecessor has published.
+  const bool may_have_published = (replica_ || restore_) && !record().spec.publications.empty();
+  has_served_nobody_ = (inheritance.holding.streams.progress() == 0 && !may_have_published) ||
+                       (has_served_nobody_ && record().term == led_term_ + 1);
   takeover_.reset();
   replica_.reset();
   suspicion_.reset();
@@ -117,8 +119,7 @@ Result<> Node::fence(Term term) {
 Result<> Node::withdraw() {
   if (!primary_ && (record().term != led_term_ || record().halted.empty()))
     return fail("it is not the primary");
-  if (!has_served_nobody_ || (primary_ && primary_->gateways().has_served()))
-    return fail("it has served clients");
+  if (!has_served_nobody_ || (primary_ && primary_->has_served())) return fail("it has served clients");
   if (primary_) primary_->withdraw();
   return {};
 }

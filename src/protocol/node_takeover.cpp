@@ -32,13 +32,18 @@ void Node::on_fetched(Result<Holding> holding, Time now) {
   const Member source = restore_->source();
   takeover_cause_ = "restored from witness " + source.host;
   holding->doubled = restore_->doubled();
-  become_primary({std::move(*holding), now + kLeaseOutwait, source.id}, now);
+  become_primary({.holding = std::move(*holding),
+                  .lease_free = now + kLeaseOutwait,
+                  .restored_from = source.id,
+                  .may_have_gone_back = restore_->have_all_restarted()},
+                 now);
 }
 
 void Node::on_guest_stopped(bool intact, Time now) {
   CCR_CHECK(primary_ && primary_->stopping());
   parting_ = primary_->parting();
-  has_served_nobody_ &= !primary_->gateways().has_served();
+  const bool next_may_publish = primary_->datagrams().has_had_any() && !record().spec.publications.empty();
+  has_served_nobody_ &= !primary_->has_served() && !next_may_publish;
   if (parting_) parting_->dispute = primary_->dispute().note();
   self_.role = Role::kStandby;
   std::optional<Holding> holding = primary_->take_holding();

@@ -97,6 +97,18 @@ TEST_F(Devices, OlderHostsOnTwoVolumesOfOneDiskShareIt) {
   EXPECT_FALSE(first.shares_disk_with(older_host("another", "900:3")));
 }
 
+TEST_F(Devices, ContainersWithTheirOwnBootIdsOrNoneShareADisk) {
+  const auto container = [&](const std::string& boot_file) {
+    directory::HostInfo host;
+    must(host::DeviceNames({root_}, {root_ / "block", root_ / "mounts", root_ / boot_file}).put_in(host));
+    return host;
+  };
+  write("first", "one");
+  write("second", "another");
+  EXPECT_TRUE(container("first").shares_disk_with(container("second")));
+  EXPECT_TRUE(container("first").shares_disk_with(container("hidden")));
+}
+
 TEST_F(Devices, ALoopDeviceLeadsToItsFileEvenIfThatWasDeleted) {
   add_device("loop0", here_.number);
   for (const char* file : {"/proc/version", "/proc/image (deleted)"}) {

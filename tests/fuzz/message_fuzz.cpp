@@ -28,6 +28,7 @@ void parse(ByteView bytes) {
     const Bytes saved = checkpoint->save();
     CCR_CHECK(Checkpoint::load(saved).value().save() == saved);
   }
+  std::ignore = Streams::decode(Entry{.body = Blob::copy_of(bytes)});  // below, its checksum comes first
   if (Streams streams; streams.apply(Entry{.body = Blob::copy_of(bytes)}, {}) && streams.decode_output())
     CCR_CHECK(Streams::load(streams.save()).has_value());
 }

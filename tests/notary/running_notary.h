@@ -15,11 +15,11 @@ inline net::Security secret_in(const Folder& folder, const std::string& text = "
 struct RunningNotary {
   RunningNotary(const Path& file, const std::string& name, uint16_t port, const net::Security& security)
       : service(file, name, fmt::format("127.0.0.1:{}", port)),
-        server(must(net::Server::start({"127.0.0.1", port}, security,
-                                       [this](const nlohmann::json&, net::Incoming incoming) {
-                                         ++links;
-                                         service.accept(std::move(incoming));
-                                       }))) {
+        server(must(net::Server::start(
+            {"127.0.0.1", port}, security, [this](const nlohmann::json& hello, net::Incoming incoming) {
+              ++links;
+              service.accept(std::move(incoming), hello.contains(notary::kWantsHousing));
+            }))) {
     service.await_first_save(1min);
   }
 

@@ -25,6 +25,55 @@ std::vector<StreamUpdate> random_updates(Random& random, const Streams& streams)
   return updates;
 }
 
+void flip(ByteView bytes, size_t place) { const_cast<uint8_t&>(bytes[place]) ^= 0x80; }
+
+TEST(Streams, OutputThatChangesInMemoryIsNeitherSentNorSaved) {
+  const StreamUpdate update{.gateway = 5, .slot = 1, .output = Blob(Bytes(1000, 'x'))};
+  const Entry entry =
+      Entry::after({}, 1, true, {}, Streams::encode_beside({}, {update}, codec::Effort::kNone));
+  Streams primary;
+  Streams standby;
+  primary.apply(update);
+  ASSERT_TRUE(standby.apply(entry, {}));
+  Streams restored = Streams::load(primary.save()).value();
+  for (Streams* streams : {&primary, &standby, &restored}) {
+    const StreamBuffer& output = streams->live().at(5).output;
+    EXPECT_TRUE(streams->check());
+    const ByteView held = streams == &standby ? entry.body.view() : output.piece_at(0).view();
+    flip(held, held.size() - 1);
+    EXPECT_FALSE(streams->check());
+    EXPECT_FALSE(output.read_at(0));
+    Bytes saved;
+    EXPECT_FALSE(streams->save(saved));
+  }
+}
+
+TEST(Streams, AConnectionsBytesAreCheckedWhereverTheyAreCut) {
+  Random random(1);
+  Streams streams;
+  for (int round = 0; round < 500; ++round) {
+    const Bytes parked = random_bytes(random, 40);
+    const Bytes stored = random_bytes(random, 40);
+    tcp::ChangeWriter changes;
+    changes.add({.id = 1,
+                 .consumed = random() % 30,
+                 .acknowledged = random() % 30,
+                 .parked = parked,
+                 .stored = stored,
+                 .handshake = tcp::Handshake{{tcp::Ip::parse("10.0.0.1").value(), 40000, 9000}}});
+    streams.apply({.gateway = 5, .slot = 1, .connections = Blob(changes.finish())});
+    ASSERT_TRUE(streams.check());
+    const tcp::ConnectionRecord& record = streams.live().at(5).connections.records().at(1);
+    const ByteView held = (round % 2 == 0 ? record.input : record.output).view();
+    if (held.empty()) continue;
+    const size_t place = random() % held.size();
+    flip(held, place);
+    Bytes saved;
+    ASSERT_FALSE(streams.check() || streams.save(saved));
+    flip(held, place);
+  }
+}
+
 TEST(StreamBuffer, ActsAsAWindowOntoOneLongString) {
   Random random(1);
   StreamBuffer queue;
@@ -95,7 +144,7 @@ TEST(Streams, ASilentGatewaysOutputPinsFewEntries) {
                                     {.gateway = 8, .slot = 2, .confirmed = 100 * round, .output = output}});
     const auto body = std::make_shared<Bytes>(entry.body.view().begin(), entry.body.view().end());
     bodies.push_back(body);
-    ASSERT_TRUE(streams.apply(Entry{.body = Blob(body, *body)}, {}));
+    ASSERT_TRUE(streams.apply(Entry{entry.position, entry.previous_checksum, Blob(body, *body)}, {}));
   }
   EXPECT_LT(std::ranges::count_if(bodies, [](const auto& body) { return !body.expired(); }),
             8 * kMiB / (100 * kKiB));

@@ -1,10 +1,12 @@
 """Workloads that have an address, in a cluster with no gateway. The test is their client."""
 
+import fcntl
 import random
 import re
 import socket
 import struct
 import subprocess
+import termios
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -252,6 +254,52 @@ def test_after_an_outage_the_guest_first_hears_who_has_left(cluster):
     run(["nft", f"table ip vanished {{ chain input {{ {drop} }}; }}"])
     cluster.repair()
     assert receive(staying, 2) == b"1\n"
+
+
+def test_clients_expose_disks_that_have_all_gone_back(cluster):
+    """One has connected since, and one has sent input since. Only one that has had output is proof."""
+
+    def roll_all_back(meanwhile):
+        protected(cluster)
+        folders = {name: cluster.folder(name) for name in [*cluster.hosts, *cluster.notaries]}
+        folders |= {name: cluster.data / name for name in cluster.etcd}
+        cluster.freeze(*folders)
+        for name, folder in folders.items():
+            run(["cp", "-a", "--sparse=always", folder, cluster.data / f"{name}.backup"])
+        cluster.repair()
+        result = meanwhile()
+        cluster.cut_power(*folders)
+        for name, folder in folders.items():
+            cluster.wipe(name)
+            run(["mv", cluster.data / f"{name}.backup", folder])
+        cluster.repair()
+        return result
+
+    def is_acknowledged(client):
+        return fcntl.ioctl(client, termios.TIOCOUTQ, bytes(4)) == bytes(4)
+
+    def connect_and_send():
+        sender.sendall(b"INCR ")
+        late = connect(cluster)
+        wait_for("an acknowledgement", lambda: is_acknowledged(sender))
+        return late
+
+    def name_of(client):
+        return "the client at {}:{}".format(*client.getsockname())
+
+    create(cluster, "ccr-kv")
+    sender, reader = connect(cluster), connect(cluster)
+    assert [ask(each, "INCR n") for each in (sender, reader)] == [":1", ":2"]
+    late = roll_all_back(connect_and_send)
+    for client in sender, late:
+        with pytest.raises(ConnectionResetError):
+            ask(client, "n")
+    assert ask(reader, "INCR n") == ":3"
+    for client in sender, late:
+        wait_for("its event", lambda: name_of(client) in ccr(cluster, "events", "app"))
+
+    roll_all_back(lambda: ask(reader, "INCR n"))
+    wait_for("a halt", lambda: name_of(reader) in cluster.status()["app"]["reason"], PATIENCE_SECONDS)
 
 
 def create_restless(cluster):

@@ -3,6 +3,7 @@
 import shutil
 import subprocess
 
+import pytest
 from fault_run.trial import PRIMARY, STANDBY, WITNESS
 from harness.processes import run
 from harness.sandbox import Disk, mount_private_memory
@@ -69,6 +70,26 @@ def test_a_folder_that_moved_to_the_other_disk_counts_so_before_its_host_is_list
     cluster.network.cut([WITNESS], cluster.etcd)
     cluster.processes[WITNESS].restart()
     wait_for("a record of its restart", lambda: boots() - before, PATIENCE)
+    store.wait_for("it to wait", waits_for_a_disk)
+    store.assert_silent()
+
+
+@pytest.mark.parametrize("restarts", [True, False])
+def test_a_witness_tells_of_its_move_though_etcd_has_its_old_disk(start_cluster, restarts):
+    cluster = start_cluster(hosts=3)
+    remount(cluster, {WITNESS: own_disk(cluster)})
+    store = Counter(cluster)
+    wait_for("the file", (cluster.folder(PRIMARY) / "known-disks").exists, PATIENCE)
+    cluster.network.cut([WITNESS], cluster.etcd)
+    logs, moved = cluster.folder(WITNESS) / "stopgaps", cluster.data / "moved"
+    for folder in logs, moved:
+        folder.mkdir(exist_ok=True)
+    if restarts:
+        cluster.kill(WITNESS)
+    run(["mount", "--bind", moved, logs])
+    cluster.scope.callback(run, ["umount", "--lazy", logs])
+    if restarts:
+        cluster.processes[WITNESS].restart()
     store.wait_for("it to wait", waits_for_a_disk)
     store.assert_silent()
 

@@ -1,6 +1,7 @@
 """What earlier releases stored without notaries serves nobody until `recover --hosts` opens it whole."""
 
 import shutil
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -201,6 +202,22 @@ def test_one_note_or_floor_exposes_a_rolled_back_witness(cluster, knower):
         recover(cluster, "a")
     row = cluster.status()["a"]
     assert row["state"] == "down" and "etcd has seen" in row["reason"], "it must halt before any reply"
+
+
+def test_a_host_that_force_left_out_names_the_loss_when_it_returns(cluster):
+    load(cluster, "cluster-0.4.0/protected")
+    (witness,) = cluster.folder("host2").glob("witness/*")
+    roll_back(witness)
+    for path in cluster.folder("host0").glob("progress-*"):
+        path.unlink()
+    start(cluster, without="host1")
+    forcing = cluster.control.command(
+        "recover", "a", "--force", "--yes", "--hosts", ",".join(["host0", "host2", *cluster.notaries]))
+    cluster.scope.callback(subprocess.Popen(forcing).kill)  # it waits for a third host
+    wait_for("the forced record", lambda: cluster.record("a")["generation"] > 0, 60)
+    start(cluster)
+    events = cluster.control.command("events", "a")
+    wait_for("the event", lambda: "host1 has a note of later replies" in run(events), 60)
 
 
 def test_etcd_may_go_back_to_before_the_notaries(cluster):

@@ -57,6 +57,8 @@ TEST_F(Scenario, APeerThatHasMoreThanTheCheckpointIsResetAndReported) {
   EXPECT_EQ(peer.tcp->state(), State::kReset);
   EXPECT_EQ(peer.received, 200);
   EXPECT_EQ(world.service().take_rollbacks(), std::vector{peer.tuple});
+  const RollbackSign sign{RollbackSign::Kind::kHasOutput, peer.tuple};
+  EXPECT_EQ(world.service().take_rollback_signs(), std::vector{sign});
   EXPECT_EQ(idle.tcp->state(), State::kEstablished);
 }
 

@@ -20,6 +20,7 @@ class Fence {
 
   // Good only once every awaited replica has answered, since each says what it has granted.
   bool is_closed(Time now) const { return now >= lease_end_ || (knows_gateways_ && unfenced_.empty()); }
+  Time lease_end() const { return lease_end_; }  // likewise. Datagrams pass no gateway, so they wait for it
   Time due(Time now) const { return is_closed(now) ? Time::max() : lease_end_; }
 
  private:

@@ -73,6 +73,10 @@ Result<Entry> Entry::read_back() const {
   return spilled.read().map([&](Blob bytes) { return Entry{position, previous_checksum, std::move(bytes)}; });
 }
 
+bool Entry::matches_checksum() const {
+  return checksum_of(header_of(*this), body.view()) == position.checksum;
+}
+
 ByteView Entry::pages() const { return Reader(body.view()).sized(); }
 
 ByteView Entry::streams() const {

@@ -46,8 +46,9 @@ struct Entry {
   Entry spilled_to(Kept kept) const {
     return {position, previous_checksum, {}, std::move(kept), !streams().empty()};
   }
-  Result<Entry> read_back() const;  // with its body, which the next two need
+  Result<Entry> read_back() const;  // with its body, which the rest need
 
+  bool matches_checksum() const;
   ByteView pages() const;    // for codec::Decoder
   ByteView streams() const;  // for Streams::apply
   Annotation annotation() const;

@@ -45,6 +45,7 @@ struct Inheritance {
   Predecessor predecessor;
   bool follows_outage = false;
   Time guest_waits_until = Time::min();
+  bool may_have_gone_back = false;  // it came from disk, and every witness had restarted
 };
 
 class Primary {
@@ -58,6 +59,9 @@ class Primary {
   void on_noted(const Mark& mark, const Signature& signature) { release_.on_noted(mark, signature); }
   void on_evidence(const Released& seen,
                    const std::string& source);  // it stops if it lacks those replies (R8)
+  // That peer of its address has twice acknowledged output that this copy lacks. It may halt.
+  void on_peer_ahead(const std::string& peer);
+  bool may_have_gone_back() const { return may_have_gone_back_; }
   void forgive(Duration stall);
   Time tick(Time now);
 
@@ -80,7 +84,8 @@ class Primary {
   Contention& contention() { return lag_watch_.contention(); }
   const Dispute& dispute() const { return dispute_; }
   bool has_lost_dispute() const { return dispute_.is_open() && yielded_ && !parting_; }
-  void withdraw();  // it releases nothing more
+  bool has_served();  // a client or a feed's receiver, in this term
+  void withdraw();    // it releases nothing more
   // Another site has taken the workload over. That pauses the guest, until the record does (A4).
   void set_claimed(bool claimed) { claimed_ = claimed; }
 
@@ -116,6 +121,7 @@ class Primary {
   std::optional<std::string> why_holding(const Shortfalls& shortfalls) const;
   bool release(Time now);
   void trim_log(Time now);
+  Time consider_yielding(Time now);
   void send_to_replicas(Time now);
   Index first_retained(const Follower& by, Time now);
   void send_pulse(Follower& follower, Heartbeat heartbeat, Time now);
@@ -132,7 +138,9 @@ class Primary {
   Time sought_until_{};  // by one that reaches a recorded replica
   Fence fence_;
   CopyId restored_from_;
+  bool may_have_gone_back_;
   uint64_t inherited_progress_;
+  bool marks_forced_opening_;
   Dispute dispute_{context_};
   Gateways gateways_;
   Blame blame_;

@@ -9,7 +9,8 @@ bool Primary::is_idle(Time now) const {
   const auto is_level = [&](const Follower& one) { return one.recorded && one.held() == released_; };
   return released_ == holding_.applied && gateways_.are_idle(now) && !frozen_ && !switching_since_ &&
          !withdrawn_ && !replicas_.is_repairing() && !context_.keeper.unsettled() &&
-         context_.keeper.fault().empty() && std::ranges::all_of(followers_, is_level);
+         context_.keeper.fault().empty() && std::ranges::all_of(followers_, is_level) &&
+         !context_.environment.is_publishing(now);
 }
 
 void Primary::note_disturbance(const Message& message) {

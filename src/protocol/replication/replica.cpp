@@ -6,6 +6,7 @@ namespace ccr::protocol {
 namespace {
 
 constexpr uint64_t kOutputPerTurn = 2 * kMiB;  // a millisecond or two
+constexpr uint64_t kOutputCheckedAtTakeover = 4 * kMiB;
 
 // A slow link must hide no other lack, because it alone leaves the workload in sync.
 Readiness graver_of(Readiness own, Readiness reach) {
@@ -308,6 +309,8 @@ std::optional<Inheritance> Replica::bequeath() {
   reconciled_ = false;  // so that the log is kept for the other replicas
   holding_->log.truncate_after(holding_->log.last_epoch_end(holding_->log.last().index));
   apply_through(holding_->log.last().index, UINT64_MAX);
+  if (const Result<> sound = holding_->streams.check(kOutputCheckedAtTakeover); !sound)
+    on_store_failed(sound.error().message);
   if (is_broken()) return std::nullopt;
   CCR_CHECK(filled_ && holding_->applied >= released_ &&
             holding_->applied == holding_->log.last().index);  // promise 2

@@ -46,7 +46,8 @@ void Restore::on_ack(PeerId from, const Ack& ack, Time now) {
   const Index doubled = std::max(ack.logged, witnesses.size() > 1 ? ack.dropped : 0);  // which was released
   // With no boot, `ccr recover` has named it, and it may be the only copy left.
   doubled_[from] = witness->boot != 0 && may_believe_doubled(context_.record()) ? doubled : 0;
-  ack.boot == witness->boot ? fetch(*witness, now) : choose_latest(now);
+  has_steady_source_ = ack.boot == witness->boot;
+  has_steady_source_ ? fetch(*witness, now) : choose_latest(now);
 }
 
 void Restore::on_witness_lost(CopyId witness, Time now) {

@@ -19,8 +19,9 @@ class Restore {
   bool is_as_promised(const Position& fetched) const { return promised_ && fetched.mark() >= *promised_; }
   std::vector<Member> overdue(Time now) const;               // the witnesses without which it cannot choose
   Index doubled() const { return doubled_.at(source_.id); }  // once it has chosen; as in a Holding
-  Term term() const { return term_; }                        // 0 until it has won
-  const std::string& failure() const { return failure_; }    // if not empty, it is over
+  bool have_all_restarted() const { return !has_steady_source_; }  // the witnesses; likewise
+  Term term() const { return term_; }                              // 0 until it has won
+  const std::string& failure() const { return failure_; }          // if not empty, it is over
 
  private:
   void campaign(Time now);
@@ -39,6 +40,7 @@ class Restore {
   std::map<CopyId, std::optional<Mark>> held_;  // by each witness that is fenced; nothing if it is lost
   std::map<CopyId, Index> doubled_;
   std::optional<Mark> promised_;  // by the one that is being read
+  bool has_steady_source_ = false;
   Time standby_heard_{};
   Time next_message_{};
   Time next_inquiry_{};

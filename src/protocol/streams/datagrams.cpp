@@ -1,12 +1,9 @@
 #include "protocol/streams/datagrams.h"
 
-#include <algorithm>
-
 namespace ccr::protocol {
 namespace {
 
 constexpr Index kOpenEpoch = UINT64_MAX;
-constexpr uint64_t kOverhead = 64;
 
 }  // namespace
 
@@ -19,16 +16,32 @@ void Datagrams::add(ByteView data) {
 void Datagrams::end_epoch(Index index) {
   for (auto one = waiting_.rbegin(); one != waiting_.rend() && one->epoch_end == kOpenEpoch; ++one)
     one->epoch_end = index;
+  if (!first_epoch_end_ && !waiting_.empty()) first_epoch_end_ = index;
 }
 
-size_t Datagrams::sendable(Time now) const {
-  if (now >= lease_end_) return 0;
-  return std::ranges::upper_bound(waiting_, released_, {}, &Waiting::epoch_end) - waiting_.begin();
+// A term's first release covers all that it has inherited.
+void Datagrams::inherit(Datagrams earlier) {
+  constexpr Index kInherited = 1;
+  if (!earlier.waiting_.empty()) first_epoch_end_ = kInherited;
+  for (auto one = earlier.waiting_.rbegin(); one != earlier.waiting_.rend(); ++one)
+    waiting_.push_front({kInherited, std::move(one->data)});
+  bytes_ += earlier.bytes_;
+  dropped_ += earlier.dropped_;
 }
 
-void Datagrams::pop() {
-  bytes_ -= waiting_.front().data.size() + kOverhead;
+bool Datagrams::has_ended_ones() const {
+  return !waiting_.empty() && waiting_.front().epoch_end != kOpenEpoch;
+}
+
+Datagrams::Waiting Datagrams::take_first() {
+  Waiting first = std::move(waiting_.front());
   waiting_.pop_front();
+  bytes_ -= first.data.size() + kOverhead;
+  return first;
+}
+
+bool Datagrams::has_released_any() const {
+  return first_epoch_end_ && *first_epoch_end_ <= licence_.released;
 }
 
 }  // namespace ccr::protocol

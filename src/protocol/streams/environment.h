@@ -15,6 +15,8 @@ class GuestEnvironment {
   virtual bool push_event(const Event& event) = 0;  // false if there is no room now
   // Nothing if it cannot tell yet. While the guest runs, the list may be out of date or lack some.
   virtual std::optional<std::vector<ConnectionId>> open_connections() { return std::vector<ConnectionId>(); }
+  // Datagrams that it has taken are yet to leave, for a destination that takes any.
+  virtual bool is_publishing(Time /*now*/) { return false; }
 };
 
 }  // namespace ccr::protocol

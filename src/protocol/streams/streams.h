@@ -91,6 +91,10 @@ class Streams {
   Result<> decode_output(uint64_t entry_bytes_to_leave = 0);      // fails if an entry's is malformed
   void apply(const StreamUpdate& update, const Keep& keep = {});  // if `keep` fails, output stays in memory
 
+  // Whether what it holds is still what it was given. Each read of output checks that too, so this may stop
+  // after so much of that.
+  Result<> check(uint64_t most_output_bytes = UINT64_MAX) const;
+
   Result<> save(Bytes& to) const;  // fails if output cannot be read back
   Bytes save() const;              // after decode_output, where none is spilled
   static Result<Streams> load(ByteView saved);

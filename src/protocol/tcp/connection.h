@@ -25,6 +25,18 @@ struct Counters {
   uint64_t stored_bytes = 0;
 };
 
+// What a peer has shown that a checkpoint which has gone back would explain.
+struct RollbackSign {
+  enum class Kind : uint8_t {
+    kHasOutput,          // it has twice acknowledged more than the checkpoint has produced
+    kUnknownConnection,  // it has sent data on one
+  };
+  Kind kind;
+  Tuple tuple;
+
+  bool operator==(const RollbackSign&) const = default;
+};
+
 // What the connections of one Service share. A connection puts itself in line for the Service's attention.
 struct Commons {
   enum Line : uint8_t {
@@ -54,6 +66,7 @@ struct Commons {
   size_t half_open = 0;
   size_t live = 0;  // not yet over
   Counters counters{};
+  std::vector<RollbackSign> signs{};
   Bytes read_buffer = Bytes(kMaxEventData);
 };
 
@@ -163,6 +176,7 @@ class Connection {
   // connection_segments.cpp: what the owner says itself.
   void take_options(const Segment& syn);
   bool on_segment(const Segment& segment);  // false if it calls for a reset
+  void on_data_beyond_hole(uint32_t seq);
   void open_socket();
   void listen(uint64_t unconfirmed_bytes);
   void begin_speaking();
@@ -208,8 +222,9 @@ class Connection {
   Time input_waits_since_ = Time::max();
   uint64_t sent_when_heard_ = 0;  // the end of the peer's first segment, as an offset with urgent bytes
   bool wants_parking_ = false;
-  bool awaits_resent_input_ = false;  // the first since a takeover
-  Time narrow_until_ = Time::max();   // while the window is kept narrow
+  bool awaits_resent_input_ = false;     // the first since a takeover
+  std::pair<uint32_t, int> repeated_{};  // meanwhile: a segment's number beyond the hole, and how often
+  Time narrow_until_ = Time::max();      // while the window is kept narrow
 
   ByteRun output_;        // from what the peer is known to have
   uint64_t written_ = 0;  // by the application. A successor's may lag the output that it has inherited

@@ -41,7 +41,8 @@ struct Gate {
   __u32 sent_ack, sent_edge, sent_end;
   __u32 peer_seq;  // the end of the peer's first segment
   __u32 peer_ack;  // its highest, while the socket catches up
-  __u32 held_ack, excess_ack;
+  __u32 held_ack;
+  __u32 excess_ack;  // once the peer is heard: the number of its last segment beyond a hole
   __u64 held_since_ns;
   __u32 sack_words, sack[kMaxSackWords];  // the options that were taken from a segment, as on the wire
   __u32 is_muted;                         // the owner's: the socket takes input, and nothing leaves
@@ -162,6 +163,15 @@ CCR_GATE_FUNCTION enum Verdict note_excess(struct Gate* gate, const struct Heade
   return kSwallowAndTell;
 }
 
+// T5. A peer resends its oldest byte first. So if it repeats a later one, it takes the hole for acknowledged.
+CCR_GATE_FUNCTION int repeats_beyond_hole(struct Gate* gate, const struct Header* header) {
+  const __u32 received = CCR_SHARED(gate->kernel_ack);
+  if (!gate->is_inherited || header->length == 0 || !is_after(header->seq, received)) return 0;
+  const int is_repeated = gate->excess_ack == header->seq;
+  gate->excess_ack = header->seq;
+  return is_repeated && is_after(gate->peer_seq, received);
+}
+
 // Whether pass_arriving may conclude something from it, so that its checksum must be tested first.
 CCR_GATE_FUNCTION int is_evidence(const struct Gate* gate, const struct Header* header) {
   return !CCR_SHARED(gate->is_heard) || gate->is_catching_up || CCR_SHARED(gate->is_finishing) ||
@@ -193,6 +203,7 @@ CCR_GATE_FUNCTION enum Verdict pass_arriving(struct Gate* gate, struct Header* h
     CCR_SHARED(gate->is_heard) = 1;
     verdict = kPassAndTell;
   }
+  if (!is_late_copy && repeats_beyond_hole(gate, header)) verdict = kPassAndTell;
   if (!is_after(ack, sent)) return verdict;
   const int is_inherited = gate->is_catching_up && !is_after(ack, gate->inherited_end);
   if (!is_inherited && !acks_finish) return verdict;

@@ -97,6 +97,8 @@ class Service {
   size_t count_records() const { return connections_.size(); }
   // The peers that were reset, since the last call, because they had more than the checkpoint. Report them.
   std::vector<Tuple> take_rollbacks() { return std::exchange(rollbacks_, {}); }
+  // Likewise, but with no wait for a release. Only the first few unknown connections are among them.
+  std::vector<RollbackSign> take_rollback_signs() { return std::exchange(commons_.signs, {}); }
 
  private:
   struct Commit {
@@ -140,7 +142,8 @@ class Service {
   std::deque<std::pair<Time, Connection*>> lingerers_;
   std::vector<Connection*> being_served_;
   std::vector<Tuple> rollbacks_;
-  int fence_ = 0;  // exchanging it is one, which ThreadSanitizer accepts
+  std::set<Tuple> unknown_;  // that have been signs
+  int fence_ = 0;            // exchanging it is one, which ThreadSanitizer accepts
 };
 
 }  // namespace ccr::protocol::tcp

@@ -1,5 +1,7 @@
 #include "protocol/tcp/table.h"
 
+#include <cstring>
+
 #include "base/hash.h"
 
 namespace ccr::protocol::tcp {
@@ -99,6 +101,34 @@ Change read_change(Reader& reader, ConnectionId last) {
 
 bool fits(uint64_t offset, uint64_t increase) { return increase <= kMaxOffset - offset; }
 
+// The sum of a stream's words, each times an odd number that depends on its place. So it changes with any one
+// bit, and is the sum of its parts' wherever the bytes are cut.
+uint64_t sum_of(uint64_t offset, ByteView bytes) {
+  constexpr uint64_t kSpread = 0x9e3779b97f4a7c15;
+  constexpr size_t kWord = sizeof(uint64_t);
+  uint64_t sum = 0;
+  for (size_t at = 0; at < bytes.size();) {
+    const uint64_t place = offset + at;
+    const uint64_t weight = place / kWord * kSpread | 1;
+    if (place % kWord == 0 && bytes.size() - at >= kWord) {
+      uint64_t word = 0;
+      std::memcpy(&word, &bytes[at], kWord);
+      sum += word * weight;
+      at += kWord;
+    } else {
+      sum += (uint64_t{bytes[at++]} << place % kWord * 8) * weight;
+    }
+  }
+  return sum;
+}
+
+void slide(ByteRun& run, uint64_t dropped, ByteView pushed, uint64_t& checksum) {
+  checksum -= sum_of(run.begin(), run.view().first(std::min<uint64_t>(dropped, run.size())));
+  run.drop_before(run.begin() + dropped);
+  checksum += sum_of(run.end(), pushed);
+  run.push(pushed);
+}
+
 }  // namespace
 
 void ChangeWriter::add(const Change& change) {
@@ -148,10 +178,9 @@ bool Table::apply(const Change& change) {
   held_bytes_ -= record.input.size() + record.output.size();
   if (change.is_forgotten) return records_.erase(found), true;
   const uint64_t received = record.input.end();
-  record.input.drop_before(record.input.begin() + change.consumed);
-  record.output.drop_before(record.output.begin() + change.acknowledged);
-  record.input.push(change.parked);
-  record.output.push(change.stored);
+  slide(record.input, change.consumed, change.parked, record.checksum);
+  slide(record.output, change.acknowledged, change.stored, record.checksum);
+  if (record.input.empty() && record.output.empty()) record.checksum = 0;
   record.resumes_at += change.marked;
   held_bytes_ += record.input.size() + record.output.size();
   if (record.status.input_ended && record.input.end() != received) return false;
@@ -161,6 +190,16 @@ bool Table::apply(const Change& change) {
   if (change.handshake) record.handshake = *change.handshake;
   if (change.destination) record.destination = *change.destination;
   return record.input.size() <= kWindow && record.resumes_at <= record.output.end();
+}
+
+Result<> Table::check() const {
+  for (const auto& [id, record] : records_) {
+    if (sum_of(record.input.begin(), record.input.view()) +
+            sum_of(record.output.begin(), record.output.view()) !=
+        record.checksum)
+      return fail("the bytes that it holds for connection {} have changed in its memory", id);
+  }
+  return {};
 }
 
 // A saved table is the changes that make it from nothing.

@@ -62,6 +62,7 @@ struct ConnectionRecord {
   uint64_t resumes_at = 0;  // the output before the last mark, and so where a successor's writes go on
   uint64_t input_note = 0;  // the application's own
   uint64_t output_note = 0;
+  uint64_t checksum = 0;  // a Table's, of `input` and `output`. It is never stored
 };
 
 // How one record changes. Its views belong to the caller.
@@ -97,6 +98,7 @@ class Table {
  public:
   Result<> apply(ByteView changes);  // if they are malformed, some may have been applied
 
+  Result<> check() const;      // that no parked or stored byte has changed in memory. It reads them all
   void save(Bytes& to) const;  // appends
   static Result<Table> load(ByteView saved);
 
