@@ -211,6 +211,17 @@ TEST(GapsSimulation, NoMomentIsLostWhileHostsAreOnlyAway) {
   EXPECT_GT(stretches, 0);
 }
 
+// Bug 14301, and those in journal/archive-holes.md.
+TEST(GapsSimulation, SeedsThatHaveShownBugs) {
+  for (const auto& [seed, loses_disks] :
+       {std::pair(39, false), {43, false}, {20, true}, {21, true}, {63, true}}) {
+    SCOPED_TRACE(seed);
+    Trial trial(seed);
+    trial.suffer(loses_disks);
+    trial.check(trial.heal());
+  }
+}
+
 TEST(GapsSimulation, EachMomentThatADiskHasLostIsNamed) {
   size_t named = 0;
   for (uint64_t seed = setting("CCR_FIRST_SEED", 0); seed < setting("CCR_SEEDS", kSeeds) && !HasFailure();
