@@ -5,4 +5,4 @@
 - **Cause:** the restore took the term number that the lost history had had, and a primary ignored all evidence of its own term.
 - **Fix:** evidence of its own term counts if it goes beyond what this primary has released. A gateway of a later term still only deposes it, since that is what a real successor looks like, and the next restore gets the same test.
 - **Cost:** none.
-- **Tests:** `Failover.AGatewayExposesARollbackThoughTheRestoreRepeatsItsTerm`.
+- **Tests:** `Rollback.AGatewayExposesOneThoughThePrimaryRepeatsItsTerm`.

@@ -23,8 +23,8 @@ void Datagrams::end_epoch(Index index) {
 void Datagrams::inherit(Datagrams earlier) {
   constexpr Index kInherited = 1;
   if (!earlier.waiting_.empty()) first_epoch_end_ = kInherited;
-  for (auto one = earlier.waiting_.rbegin(); one != earlier.waiting_.rend(); ++one)
-    waiting_.push_front({kInherited, std::move(one->data)});
+  for (; !earlier.waiting_.empty(); earlier.waiting_.pop_back())
+    waiting_.push_front({kInherited, std::move(earlier.waiting_.back().data)});
   bytes_ += earlier.bytes_;
   dropped_ += earlier.dropped_;
 }
