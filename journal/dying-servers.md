@@ -44,7 +44,7 @@ A thread has done once it waits for clients, or at the *place* where it waited b
 
 Some waits are for another client, as in a long poll, and some input never gets an answer. To hold each such epoch to its bound would stall a server for good. Until 0.6.0 a place that had delayed others was therefore passed over for a minute, then 8, up to a day. [A deadline with no memory](one-deadline.md) has replaced that.
 
-The program's clock runs on during a hold, so a long one makes it take punctual clients for silent (bug 1243). Hence a hold ends before it has kept anybody waiting for 100 ms, or 20 ms before a wait for clients expires.
+The program's clock runs on during a hold, so a long one makes it take punctual clients for silent (bug 1243). Hence a hold ends before it has kept anybody waiting for 100 ms, and waits for clients are put off by it.
 
 A timed wait for input after an answer is never held: the client cannot reply to what it has not got, so ccr itself would make that timeout expire.
 

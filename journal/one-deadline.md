@@ -15,9 +15,9 @@ So one good request could switch the undo off, silently, and the next bad one ha
 | One that waits for another thread | Until each thread's next tick, if that comes within those 100 ms |
 | Input that no thread has looked for yet | Until one has, within the same 100 ms |
 | Input that was read and has no answer | 2 ms, or 250 while nobody waits |
-| Threads that spin, or nap for up to 1 ms | Until each has been seen to wait again, once for each stage, and 1.5 s at most |
+| Threads that spin, or nap for up to 1 ms | Until each has been seen to wait again, once for each stage. That is 1.5 s of CPU at most, or 100 ms for those that nap |
 
-A thread that is given up leaves an event, once in each process. Time in which the host did not run the guest does not count.
+No wait for clients times out meanwhile. A thread that is given up leaves an event, once in each process. Time in which the host did not run the guest does not count.
 
 | Option | Verdict |
 |---|---|
@@ -44,12 +44,14 @@ Such a thread still gets no naps, since a wrong guess there would slow real work
 | It is followed in any round | 3 in about 1,900 | We blamed stalls of the host, and then too few spare rounds. Four spare rounds still let 2 of 1,650 escape |
 | **And also before the request has ended** | None of 1,800, of the shapes that had failed | A reader that spins is preempted just after its handoff, so the worker ran before any round had begun |
 
+A tester then broke the first version in eight ways (bugs 13401, 13402 and 13406 to 13411), and Debian's Redis in one (bug 14001). All came of treating weak evidence as strong: one nap for a spinner, any waiter for a client, any lock for a deadlock.
+
 ## What it costs
 
 - A spinner's own long job delays replies each time that it begins during a handoff, by up to 1.5 s. It used to be 15 ms if such jobs were frequent.
-- A request that sleeps after its answer delays the epoch by that sleep each time, up to the table's bounds.
-- A server with a thread that naps for 1 ms or less waits for one such nap in each epoch.
-- A request that computes for longer than `--hang-limit` in a server that nobody else can serve is now undone if anybody waits: its own answer, an operator or a follower. It used to be committed for those.
+- A request that sleeps after its answer delays the epoch by that sleep each time, up to the table's bounds. With a flusher that gathers for 50 ms, a lone client gets 19 answers a second, and got 200 ([bug 13408](bugs/bug-13408-delayed-flush-holds-every-reply.md)).
+- A server with threads that nap for 1 ms or less waits for up to three such naps in each epoch.
+- A long request in a server that nobody else can serve is never committed halfway. Its own first answer, commands and repairs wait for its end, where they waited for `--hang-limit`.
 
 ## What is left
 

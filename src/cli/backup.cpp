@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <climits>
+#include <thread>
 
 #include "backup/encryption.h"
 #include "base/hash.h"
@@ -115,9 +116,11 @@ class Target {
     CCR_TRY(sync());
     const Path folder = std::filesystem::absolute(path_).parent_path();
     const Fd locked = CCR_TRY(open_file(folder, O_RDONLY | O_DIRECTORY));
-    ::flock(locked.get(), LOCK_EX);  // where there are no locks, a moment is left for a race
+    // Another backup holds it only for a moment. One that lasts is the operator's, to keep backups apart.
+    for (int tries = 0; tries < 50 && ::flock(locked.get(), LOCK_EX | LOCK_NB) != 0; ++tries)
+      std::this_thread::sleep_for(20ms);
     CCR_TRY(check_replaceable(path_));
-    if (identity_of(path_) != replaced_) {
+    if (const auto present = identity_of(path_); present.first != 0 && present != replaced_) {
       return fail("another backup has been written to {} meanwhile, and may be newer, so it is not replaced",
                   path_.string());
     }

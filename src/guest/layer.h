@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/event.h"
+#include "base/time.h"
 
 namespace ccr::guest {
 
@@ -26,6 +27,8 @@ struct ForbiddenPages {
 [[gnu::weak]] void find_trap(uint64_t& instruction, uint64_t& stack_pointer, uint64_t& frame_pointer);
 // After long work in which the calling thread could not be interrupted.
 [[gnu::weak]] void offer_to_yield();
+// The epoch takes more input until then, unless the host wants otherwise.
+[[gnu::weak]] Time earliest_close();
 // A last callback before an epoch ends, for the requests that are not over.
 [[gnu::weak]] bool has_loose_ends();
 [[gnu::weak]] void tie_loose_ends();

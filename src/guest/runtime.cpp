@@ -135,7 +135,9 @@ void Runtime::serve() {
       epoch_.awaited = true;
     }
     epoch_.dirty_pages = corked_.pages + checkpointer_.dirty_pages();
-    const Time due = pacing::close_time(pacing_, epoch_, !has_input());
+    Time due = pacing::close_time(pacing_, epoch_, !has_input());
+    if (has_layer() && !pacing_.fixed && !pacing_.one_event_per_epoch && !pacing_.paused)
+      due = std::max(due, layer::earliest_close());
     if (due <= now_ || request_ != satisfied_request_) {
       close_epoch(false);
     } else if (Checkpointer::fills_a_chunk() && !pacing_.fixed && has_input()) {

@@ -242,7 +242,7 @@ def test_a_backup_that_was_overtaken_keeps_the_newer_one(scope, binaries, tmp_pa
         backup.wait()
 
     earlier = wait_for("a backup that has stopped halfway", stop_one_halfway)
-    run(command)
+    run(["flock", tmp_path, *command])
     newer = file.stat().st_ino
     earlier.send_signal(signal.SIGCONT)
     assert "may be newer" in earlier.communicate()[1]

@@ -214,16 +214,58 @@ TEST(Requests, AnEndlessOneIsAHangOnlyOnceAClientWaits) {
   expect_blame(crash);
 }
 
-TEST(Requests, ALoopOrADeadlockIsUndoneWhoeverWaits) {
+TEST(Requests, ALoopOrADeadlockIsCommittedForNobodysSake) {
   for (const char* request : {"spin\n", "deadlock\n", "put\nspin\n"}) {
     SCOPED_TRACE(request);
     ServerHost host(lone_server(200ms));
     send_as_culprit(host, request);
-    if (*request != 'p') host.push(EventKind::kClose, TestHost::kClient);  // or else its own answer waits
+    if (*request != 'd') {
+      const auto await_turns = [&] {
+        host.run_until([&, goal = host.guest().counters().turns + 1000] {
+          return host.guest().counters().turns > goal;
+        });
+      };
+      await_turns();
+      host.give_credit(TestHost::kClient, 1);
+      host.guest().request_epoch();
+      await_turns();  // which take longer than the limit
+      host.tell("put\n");
+    }
     const channel::Crash crash = host.run_until_crash();
     EXPECT_THAT(crash.reason, HasSubstr("hung"));
     expect_blame(crash);
   }
+}
+
+TEST(Requests, OneThatWaitsForASleepersLockIsNoDeadlock) {
+  ServerHost host(lone_server(200ms));
+  EXPECT_EQ(host.ask("wait_for_a_sleeper\n"), "0\n");
+}
+
+TEST(Requests, AThreadThatWasGivenUpHoldsNoLaterEpoch) {
+  ServerHost host;
+  host.play("leave_a_thread_waiting");
+  host.guest().take_refusals();
+  host.fail_over_at_rest();
+  for (int count = 0; count < 20; ++count) host.play("constructors");
+  EXPECT_THAT(host.guest().take_refusals(), IsEmpty());
+}
+
+TEST(Requests, ATimeoutOfAWaitForClientsEndsNoDeadline) {
+  ServerHost host;
+  host.play("poll_a_listener");
+  host.push(EventKind::kOpen, kCulprit);
+  host.give_credit(kCulprit, kMiB);
+  host.push(EventKind::kData, kCulprit, "answer_sleep_and_abort\n");
+  expect_blame(host.run_until_crash());
+}
+
+TEST(Requests, ThreadsThatTakeTurnsAtAWaitForClientsNeglectNobody) {
+  ServerHost host({.program = kServer, .hang_limit = 1s});
+  host.play("poll_a_listener");
+  host.tell("pass_the_lock\n");
+  host.run_for(1500ms);
+  EXPECT_FALSE(host.guest().counters().neglects_clients);
 }
 
 TEST(Requests, OneThatKeepsALockFromAllIsReportedUntilSomebodyIsAnswered) {

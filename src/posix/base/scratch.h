@@ -83,6 +83,8 @@ struct Scratch {
   bool has_unseen_input;    // which woke no thread
   ConnectionId replied_to;  // last, in this epoch
   bool replied_to_several;
+  bool delays_clients;  // so no wait for them times out
+  Time unseen_since;    // of the first such input in this epoch
 
   // During ccr_on_data. What the program reads by its end never becomes state.
   ClientStream* receiver;

@@ -118,6 +118,8 @@ void ccr::guest::layer::on_abort(ConnectionId connection) { ClientStream::on_abo
 
 bool ccr::guest::layer::has_loose_ends() { return posix::has_loose_ends(); }
 
+ccr::Time ccr::guest::layer::earliest_close() { return end_of_wait_for_a_look(); }
+
 void ccr::guest::layer::tie_loose_ends() {
   posix::tie_loose_ends();
   finish_turn();
@@ -128,6 +130,7 @@ void ccr::guest::layer::before_close() {
   scratch().epoch_has_work = false;
   scratch().replied_to = kNoConnection;
   scratch().replied_to_several = false;
+  scratch().unseen_since = {};
   keep_childs_snapshot();
   Contents::show_room();
 }

@@ -10,6 +10,9 @@ namespace ccr::posix {
 class Deadline {
  public:
   Deadline();
+  Deadline(const Deadline&) = delete;
+  Deadline& operator=(const Deadline&) = delete;
+  ~Deadline();
 
   void update();  // before each turn, and before the questions below
   bool has_passed_for(const Thread& followed, bool owes_answer) const;
@@ -25,12 +28,12 @@ class Deadline {
   Moment time_ = began_;
   Moment next_work_ = began_;
   int turns_ = 0;
+  std::optional<Duration> work_began_;  // of a spinner, by the process's time on the CPU
 
   // These count from when the first reply, client or operator waited.
   Moment delays_since_ = kNever;
   Moment next_ticks_ = kNever;
   Moment input_seen_ = kAtOnce;
-  bool would_time_out_a_client_ = false;
 };
 
 }  // namespace ccr::posix

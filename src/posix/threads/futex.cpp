@@ -1,5 +1,7 @@
 #include "posix/threads/futex.h"
 
+#include <pthread.h>
+
 #include "posix/base/calls.h"
 #include "posix/threads/clocks.h"
 #include "posix/threads/scheduler.h"
@@ -56,8 +58,9 @@ long futex(int* word, int operation, int value, const timespec* limit, int* /*ot
     return woken;
   }
   if (command != FUTEX_WAIT && command != FUTEX_WAIT_BITSET) return refuse_variant(ENOSYS, command);
-  const bool is_lock =
-      current_thread().is_locking || (command == FUTEX_WAIT && value == kContendedMutex && limit == nullptr);
+  const bool is_mutex = command == FUTEX_WAIT && value == kContendedMutex && limit == nullptr;
+  const bool is_lock = current_thread().is_locking || is_mutex;
+  if (is_lock) current_thread().mutex = is_mutex ? word : nullptr;
   const Awaited awaited = is_lock ? Awaited::kLock : Awaited::kOther;
   if (limit == nullptr) return wait_on(word, value, bits, kNever, awaited);
   if (!is_valid(*limit)) return -EINVAL;
@@ -79,6 +82,12 @@ void release_robust(const robust_list_head& head, int id) {
 }
 
 }  // namespace
+
+// One of libc's inner locks has something else there, which is mostly no thread's id.
+const Thread* holder_of_awaited_mutex(const Thread& waiter) {
+  constexpr size_t kOwner = offsetof(pthread_mutex_t, __data.__owner) / sizeof(int);
+  return waiter.mutex != nullptr && waiter.mutex[kOwner] != 0 ? find_thread(waiter.mutex[kOwner]) : nullptr;
+}
 
 void release_futexes(const Thread& thread) {
   if (thread.robust_futexes != nullptr) release_robust(*thread.robust_futexes, thread.id);

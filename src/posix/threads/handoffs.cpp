@@ -6,7 +6,7 @@
 namespace ccr::posix {
 namespace {
 
-constexpr int kMostStages = 16;
+constexpr int kMostStages = 16, kMostStagesThatNap = 3;  // a round of those takes a whole nap
 constexpr int kSpareRounds = 3;  // a spinner's turn in which it got nowhere passes for a wait
 constexpr Duration kLongestNap = 1ms;
 constexpr uintptr_t kLoopBytes = 128;
@@ -28,27 +28,32 @@ bool does_any_owe_a_wait() {
   return false;
 }
 
+void remove(Thread& thread) {
+  thread.receiver.owes_a_wait = thread.receiver.is_proven = false;
+  receivers.erase(thread);
+}
+
 // Returns how many rounds a handoff can need.
 int begin_round() {
-  int stages = 0;
-  bool does_any_spin = false;
+  int spinning = 0, napping = 0;
   for (Thread& thread : receivers) {
     thread.receiver.owes_a_wait = !thread.is_followed;
     if (thread.is_followed) continue;
-    does_any_spin |= thread.state == Thread::State::kRunnable;
-    ++stages;
+    if (thread.state == Thread::State::kRunnable) {
+      ++spinning;
+    } else if (is_a_nap(thread, thread.due())) {
+      ++napping;
+    } else {
+      remove(thread);  // it was kept while it was followed, and may never have another turn
+    }
   }
-  return std::min(stages, kMostStages) + (does_any_spin ? kSpareRounds : 0);
+  return std::min(spinning, kMostStages) + std::min(napping, kMostStagesThatNap) +
+         (spinning != 0 ? kSpareRounds : 0);
 }
 
 void end_round_if_all_have_waited() {
   if (!has_handoffs() || does_any_owe_a_wait()) return;
   if (--scratch().handoff_rounds != 0 && begin_round() == 0) scratch().handoff_rounds = 0;
-}
-
-void remove(Thread& thread) {
-  thread.receiver.owes_a_wait = thread.receiver.is_proven = false;
-  receivers.erase(thread);
 }
 
 // Work may only count too, as a search does. So that is a wait only in the loop where it was before.
@@ -90,6 +95,13 @@ bool is_back_at_its_wait(const Thread& thread) { return thread.receiver.waits_in
 
 bool may_have_handoff(const Thread& thread) { return receivers.contains(thread) && may_any_have_handoff(); }
 
+bool does_a_spinner_work() {
+  for (const Thread& thread : receivers) {
+    if (thread.receiver.spins && thread.receiver.work_since_spin == kTurnsOfAJob) return true;
+  }
+  return false;
+}
+
 void note_handoff(Suspect suspect) {
   if (receivers.empty()) [[likely]]
     return;
@@ -102,6 +114,7 @@ void pass_handoff_to(Thread& woken) {
   if (!may_have_handoff(current_thread()) || woken.id == 0) return;
   if (!receivers.contains(woken)) receivers.push_back(woken);
   woken.receiver.owes_a_wait = woken.receiver.is_proven = true;
+  woken.receiver.spins = current_thread().receiver.spins;
 }
 
 void note_turn(Thread& thread, TurnEnd end) {
@@ -123,6 +136,7 @@ void note_turn(Thread& thread, TurnEnd end) {
     receivers.push_back(thread);
   }
   if ((naps || is_back_at_its_wait(thread)) && !receiver.is_proven) receiver.is_proven = true;
+  if ((naps || is_back_at_its_wait(thread)) && receiver.spins == naps) receiver.spins = !naps;
   if (!naps && is_back_at_its_wait(thread) && thread.idle_place != 0)
     thread.idle_place = 0;  // this is its place
   if (has_job && receiver.is_proven && (may_any_have_handoff() || thread.is_followed)) {

@@ -13,6 +13,7 @@ enum class TurnEnd : uint8_t { kBlocks, kSpins, kCounts, kWorks };
 void note_turn(Thread& thread, TurnEnd end);
 bool is_a_nap(const Thread& thread, Moment deadline);  // its wait, which is about to begin or has
 bool is_back_at_its_wait(const Thread& thread);
+bool does_a_spinner_work();
 void forget_handoffs_of(Thread& thread);  // which will not run again
 void forget_handoffs();
 

@@ -15,7 +15,7 @@ namespace {
 
 using Followed = Scratch::Followed;
 
-constexpr Duration kLongestSleep = 3s;
+constexpr Duration kLongestSleep = 3s, kLongestWaitForALook = 100ms;
 constexpr int kPlaceBits = 10;
 constexpr uint16_t kPlaceOfClients = 0;
 
@@ -96,6 +96,7 @@ void note_unanswered(ConnectionId client) {
 void note_unseen_input(ConnectionId client) {
   if (is_outbound(client) || does_any_await(Awaited::kClients)) return;
   scratch().has_unseen_input = true;
+  if (scratch().unseen_since == Time()) scratch().unseen_since = guest::monotonic_now();
   note_unanswered(client);
 }
 
@@ -146,6 +147,11 @@ void blame_a_loose_end(const Thread& thread) {
 }
 
 bool has_loose_ends() { return !unanswered().empty() || !followed().empty() || has_handoffs(); }
+
+Time end_of_wait_for_a_look() {
+  if (!scratch().has_unseen_input || runtime::is_epoch_wanted()) return {};
+  return scratch().unseen_since + kLongestWaitForALook;
+}
 
 void tie_loose_ends() {
   for (Deadline deadline; is_any_left(deadline);) {

@@ -21,6 +21,7 @@ void follow_wake(Thread& woken);
 void stop_following(Thread& thread);
 bool has_loose_ends();
 void blame_a_loose_end(const Thread& thread);  // its own, if it has one
+Time end_of_wait_for_a_look();                 // until then more input may join that which no thread has seen
 void tie_loose_ends();                         // in a callback, just before an epoch ends
 
 }  // namespace ccr::posix

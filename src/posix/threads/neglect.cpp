@@ -2,6 +2,7 @@
 
 #include "posix/base/runtime.h"
 #include "posix/threads/ending.h"
+#include "posix/threads/futex.h"
 #include "posix/threads/requests.h"
 
 namespace ccr::posix {
@@ -12,9 +13,9 @@ int lock_waiters;
 bool is_a_client_locked_out() {
   if (lock_waiters == 0) return false;
   for (const Thread& thread : all_threads()) {
-    if (thread.state == Thread::State::kBlocked && thread.awaited == Awaited::kLock &&
-        thread.client != kNoConnection && !thread.has_replied)
-      return true;
+    if (!awaits(thread, Awaited::kLock) || thread.client == kNoConnection || thread.has_replied) continue;
+    const Thread* holder = holder_of_awaited_mutex(thread);
+    if (holder == nullptr || !awaits(*holder, Awaited::kClients)) return true;  // or they take turns at that
   }
   return false;
 }

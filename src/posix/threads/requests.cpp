@@ -2,6 +2,7 @@
 
 #include "posix/base/calls.h"
 #include "posix/threads/ending.h"
+#include "posix/threads/futex.h"
 #include "posix/threads/handoffs.h"
 #include "posix/threads/loose_ends.h"
 #include "posix/threads/neglect.h"
@@ -33,8 +34,26 @@ bool is_a_client_to_blame() {
 // Those that sleep are followed as loose ends instead, so that other input goes on.
 void end_sleepers_requests() {
   for (Thread& thread : all_threads()) {
-    if (thread.state == Thread::State::kBlocked && thread.awaited == Awaited::kTime) end_request(thread);
+    if (awaits(thread, Awaited::kTime)) end_request(thread);
   }
+}
+
+// No time can end the wait of a request for a lock.
+bool is_deadlocked() {
+  for (const Thread& thread : all_threads()) {
+    if (!thread.has_request) continue;
+    const Thread* holder = awaits(thread, Awaited::kLock) ? holder_of_awaited_mutex(thread) : &thread;
+    const bool may_go_on =
+        holder != nullptr ? !awaits(*holder, Awaited::kLock) : !is_idle() || next_alarm() != kNever;
+    if (may_go_on) return false;
+  }
+  return true;
+}
+
+bool does_another_client_wait() {
+  const ConnectionId answered = scratch().replied_to;
+  return runtime::later_input() == Waiting::kClient || scratch().replied_to_several ||
+         (answered != kNoConnection && answered != runtime::suspect().connection);
 }
 
 class Patience {
@@ -49,14 +68,16 @@ class Patience {
     }
     if (!has_open_requests()) return false;
     const bool others_can = can_others_serve(), is_behind_lock = does_any_await(Awaited::kLock, true);
-    const bool is_alone = !others_can && is_a_client_to_blame();
-    if (!has_busy_threads() && !(is_behind_lock && is_alone)) return false;
+    // To commit this would serve nobody. Once it keeps another client waiting, it is left to the host, which
+    // takes it for a hang. The holder of a lock that it only waits for has been committed already.
+    if (!others_can && is_a_client_to_blame() && (is_behind_lock ? is_deadlocked() : has_busy_threads())) {
+      if (!is_behind_lock && !does_another_client_wait()) runtime::put_off_hang();
+      return true;
+    }
+    if (!has_busy_threads()) return false;
+    runtime::put_off_hang();
     const bool does_any_wait =
         is_behind_lock || runtime::later_input() != Waiting::kNothing || runtime::is_epoch_wanted();
-    // To commit would serve nobody. So this is left to the host, which takes it for a hang. Not so while the
-    // holder of its lock computes, since that is another's work.
-    if (does_any_wait && is_alone && !(is_behind_lock && has_busy_threads())) return true;
-    runtime::put_off_hang();
     // Only for the first in line, or a lock that is held for long would cost each in turn the whole limit.
     if (is_behind_lock && !does_any_await(Awaited::kLock)) runs_since_ = time;
     const bool is_over =
@@ -74,9 +95,7 @@ class Patience {
 
 bool does_any_await(Awaited what, bool has_request) {
   for (const Thread& thread : all_threads()) {
-    if (thread.state == Thread::State::kBlocked && thread.awaited == what &&
-        thread.has_request == has_request)
-      return true;
+    if (awaits(thread, what) && thread.has_request == has_request) return true;
   }
   return false;
 }

@@ -69,8 +69,9 @@ bool has_scheduler() { return scratch().scheduler_stack != 0; }
 // Input waits while another thread has a request. As on Linux, what came in time must not be taken for
 // silence. A place that an earlier process noted is only a bound.
 bool may_have_timely_input(Thread& thread) {
-  if (thread.awaited != Awaited::kClients || runtime::later_input() != runtime::Waiting::kClient)
-    return false;
+  if (thread.awaited != Awaited::kClients) return false;
+  if (scratch().delays_clients) return true;
+  if (runtime::later_input() != runtime::Waiting::kClient) return false;
   const uint64_t arrived = runtime::end_of_arrived_input();
   if (thread.timely_input_end == 0 || thread.timely_input_end > arrived) thread.timely_input_end = arrived;
   return runtime::end_of_taken_input() < thread.timely_input_end;

@@ -58,6 +58,7 @@ struct Position {
 struct Receiver {
   bool owes_a_wait = false;
   bool is_proven = false;  // it has been seen to wait, so whatever else it does was handed to it
+  bool spins = false;      // that was by no nap
   uint8_t waits_in_a_row = 0;
   uint8_t work_since_spin = 0;  // in turns
   Position loop_begin;          // these two are of a loop in which it waits and counts
@@ -98,7 +99,8 @@ struct Thread final : Allocated, Alarm {
   Receiver receiver;
   Habits habits;
 
-  Position sampled_at;  // last
+  const int* mutex = nullptr;  // for which it waits, if that looks like one
+  Position sampled_at;         // last
   std::array<Sample, 8> samples_by_instruction;
 
   int id = 0;
@@ -122,6 +124,10 @@ struct Thread final : Allocated, Alarm {
 
   alignas(16) uint8_t layer_stack[16 * kKiB];  // see entry/layer_stack.h
 };
+
+inline bool awaits(const Thread& thread, Awaited what) {
+  return thread.state == Thread::State::kBlocked && thread.awaited == what;
+}
 
 inline Thread& current_thread() { return *scratch().current; }
 

@@ -6,6 +6,7 @@
 #include <sys/sendfile.h>
 
 #include <algorithm>
+#include <atomic>
 #include <csignal>
 #include <filesystem>
 #include <fstream>
@@ -66,6 +67,18 @@ void add_value() {
   std::exit(access("fail", F_OK) == 0 ? 1 : 0);
 }
 
+void wait_for_a_sleeper() {
+  static std::mutex book;
+  static std::atomic<bool> is_locked;
+  std::thread([] {
+    const std::lock_guard lock(book);
+    is_locked = true;
+    std::ignore = std::binary_semaphore(0).try_acquire_for(1s);
+  }).detach();
+  while (!is_locked) continue;
+  const std::lock_guard lock(book);
+}
+
 std::string answer(const std::string& line) {
   const std::string verb = line.substr(0, line.find(' ')), rest = line.substr(line.find(' ') + 1);
   if (verb == "bad") report_and_abort();
@@ -74,6 +87,7 @@ std::string answer(const std::string& line) {
     if (void* volatile value = malloc(kValueSize); value == nullptr) std::exit(0);
   }
   for (static std::mutex book; verb == "deadlock";) book.lock();
+  if (verb == "wait_for_a_sleeper") wait_for_a_sleeper();
   if (verb == "put") add_value();
   if (verb == "later") job = rest;
   if (verb == "write") std::ofstream(rest) << "own";
@@ -239,6 +253,21 @@ CASE(spin_under_the_lock) {
   const std::lock_guard lock(contended);
   write(client(), "locked", 6);
   for (volatile uint64_t value = 1;;) value = value * 6364136223846793005U + 1;
+}
+
+// It outlasts a turn, and then waits for good.
+CASE(leave_a_thread_waiting) {
+  std::thread([] {
+    for (volatile long step = 0; step < 20'000'000;) step = step + 1;
+    pause();
+  }).detach();
+}
+
+CASE(poll_a_listener) {
+  std::thread([] {
+    const std::lock_guard lock(contended);
+    for (pollfd listener{listen_on(INADDR_ANY, 7001), POLLIN};;) poll(&listener, 1, 10);
+  }).detach();
 }
 
 CASE(pass_the_lock) { const std::lock_guard lock(contended); }
