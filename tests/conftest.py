@@ -40,13 +40,16 @@ def lab_bin(binaries, tmp_path_factory):
 
 
 @pytest.fixture
-def play(lab_bin, tmp_path):
+def play(binaries, lab_bin, tmp_path):
     """Plays a bug's script. Returns what that says of its bug, or None if the bug did not show."""
 
     def verdict_of(script, *flags):
         argv = [ROOT / "tests/lab/play", lab_bin, script, "--logs", tmp_path, *flags]
-        verdict = subprocess.run(argv, stdout=subprocess.PIPE, text=True).stdout.partition("\n")[0]
+        env = {"CCR_BUILD_BIN": str(binaries), **os.environ}
+        verdict = subprocess.run(argv, env=env, stdout=subprocess.PIPE, text=True).stdout.partition("\n")[0]
         output = (tmp_path / f"{script.stem}.log").read_text(errors="replace")
+        if unset := re.search(r"KeyError: '(CCR_\w+_BIN)'", output):
+            pytest.skip(f"it needs an earlier release's programs in {unset[1]}")
         assert verdict.startswith(("BUG", "passes")), f"the script broke, and showed nothing:\n{output}"
         return verdict if verdict.startswith("BUG") else None
 
