@@ -239,6 +239,7 @@ void Clients::serve(Time now) {
   while (next != being_served_.end() && stream_.has_room()) read_from(**next++, now);
   line_to_read_.insert(line_to_read_.begin(), next, being_served_.end());
   being_served_.clear();
+  look_for_ends(now);
 
   listeners_.set_paused(!stream_.has_room());
   counters_.connections.set(clients_.size());

@@ -115,6 +115,10 @@ class Clients {
   void follow_released_opens();
   void fail_dial(Client& client, const Error& error);
 
+  // These are in outage.cpp.
+  void look_for_ends(Time now);
+  bool read_ahead(Client& client, uint64_t most);
+
   void read_from(Client& client, Time now);
   void write_to(Client& client, Time now);
   void send_output(Client& client, Time now);
@@ -143,6 +147,7 @@ class Clients {
   std::deque<ConnectionId> unreleased_opens_;
   Replies replies_;
   uint64_t total_backlog_ = 0;
+  Time next_look_for_ends_ = Time::max();  // while there is no primary
   Bytes read_buffer_ = Bytes(kMaxEventData);
   protocol::Spec spec_;  // whose ports it serves
   Listeners listeners_;

@@ -26,6 +26,7 @@ class Ration {
   uint64_t earned() const { return earned_; }
   // After a takeover, which has lost what it had earned. A sample would cost that backlog three rounds.
   void expect_backlog();
+  void excuse_burst() { expects_backlog_ = true; }  // the next one has waited for its window
 
   // Offsets are those of the gateway's input stream.
   void on_passed(size_t bytes, uint64_t end_offset);

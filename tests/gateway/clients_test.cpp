@@ -92,6 +92,31 @@ TEST_F(ClientsTest, NoInputIsLeftUnreadAfterTicksWereSkipped) {
   EXPECT_TRUE(echoes(connect()));
 }
 
+// It has written more than its ration, and more than the gateway's socket takes.
+TEST_F(ClientsTest, AClientThatLeavesInAnOutageEndsBeforeAnyAnswer) {
+  start();
+  const Fd client = connect();
+  ASSERT_TRUE(echoes(client));
+  const ToyPrimary::State state = primary->state();
+  primary.reset();
+  const Bytes bytes(2 * kMiB, 'x');
+  const std::jthread writer([&] {
+    send_all(client, bytes);
+    ::shutdown(client.get(), SHUT_WR);
+  });
+  wait_until([&] { return counters.unreleased_bytes.get() > bytes.size(); });
+
+  protocol::Record next = record;
+  ++next.version;
+  primary = std::make_unique<ToyPrimary>(surroundings.security, ++next.term);
+  primary->change([&](ToyPrimary::State& its) { its = state; });
+  next.primary = primary->member();
+  primary->set_record(next);
+  workload->update(next);
+  EXPECT_TRUE(read_to_end(client).bytes == bytes);
+  wait_for_no_connections();
+}
+
 TEST_F(ClientsTest, AHalfClosedClientStillGetsEverything) {
   start();
   const Fd client = connect();

@@ -56,7 +56,12 @@ struct Successor : testing::Test, tcp::Kernel, AddressEnvironment {
                   .handshake = tcp::Handshake{{tcp::Ip::parse("10.0.0.1").value(), id, 9000}}});
     }
     ASSERT_TRUE(inherited.connections.apply(writer.finish()));
-    record.spec.streams = StreamKind::kPaced;
+    for (const uint64_t request : requests) {
+      tcp::ChangeWriter later;
+      later.add({.id = 1, .consumed = request});
+      ASSERT_TRUE(inherited.connections.apply(later.finish()));
+    }
+    record.spec.streams = streams;
     record.spec.port = port;
     stream.emplace(*this, record, inherited);
     stream->use(service.emplace(*this, *stream, inherited.connections, 1460, now));
@@ -69,6 +74,7 @@ struct Successor : testing::Test, tcp::Kernel, AddressEnvironment {
     for (const Time end = now + duration; now < end; now += 10ms) {
       service->tick(now);
       stream->serve(now);
+      while (stream->has_work()) stream->serve(now);
     }
   }
   void answer_probe(ConnectionId id, uint32_t unresent) {
@@ -81,8 +87,35 @@ struct Successor : testing::Test, tcp::Kernel, AddressEnvironment {
     service->on_socket_ready(id, true, true, has_fin, false, now);
   }
 
+  // The guest takes and answers all its input at once.
+  std::vector<std::pair<ConnectionId, EventKind>> run_guest_for(Duration duration) {
+    std::vector<std::pair<ConnectionId, EventKind>> heard;
+    for (const Time end = now + duration; now < end;) {
+      run_for(10ms);
+      const StreamBuffer& input = stream->unconsumed_input();
+      for (uint64_t offset = input.begin(); offset < input.end();) {
+        const Blob piece = input.piece_at(offset);
+        offset += piece.size();
+        for (ByteView events = piece.view(); const std::optional<Event> event = take_event(events);) {
+          heard.emplace_back(event->connection, event->kind);
+          Bytes reply;
+          append_event(reply, {EventKind::kData, event->connection, as_bytes("!")});
+          stream->deliver(reply);
+        }
+      }
+      stream->on_consumed(input.end());
+      stream->end_epoch(++epoch);
+      stream->release(epoch, now);
+      stream->end_release(input.end());
+    }
+    return heard;
+  }
+
+  Index epoch = 1;
   Time now{1h};
   uint16_t port = 9000;
+  std::vector<uint64_t> requests;  // the sizes of those that the first has had committed
+  StreamKind streams = StreamKind::kPaced;
   uint64_t told = 1;  // the guest knows that they are open
   std::vector<uint32_t> unreachable;
   Record record;
@@ -126,11 +159,75 @@ TEST_F(Successor, HastensAndNamesOnlyAPeerThatHoldsTheGuest) {
   inherit(0, true, 2);
   answer_probe(1, 0);
   answer_probe(2, 100);
-  run_for(900ms);
+  run_for(90ms);
   EXPECT_TRUE(unreachable.empty());
-  run_for(130ms);
+  run_for(50ms);
   EXPECT_EQ(unreachable, std::vector{gates.at(2).ack_limit});
   EXPECT_NE(stream->why_waiting().value().find("10.0.0.1:2,"), std::string::npos);
+}
+
+TEST_F(Successor, HastensAPeerAfterAnyTakeoverUntilItHasResent) {
+  inherit(0, false);
+  answer_probe(1, 100);
+  run_for(200ms);
+  EXPECT_FALSE(unreachable.empty());
+  bring(1, 100, false);
+  run_for(10ms);
+  unreachable.clear();
+  run_for(5s);
+  EXPECT_TRUE(unreachable.empty());
+}
+
+TEST_F(Successor, HastensAPeerThatMayHaveMissedAnAckBeforeItGivesThat) {
+  requests = {1000, 10, 20};
+  inherit(0, true);
+  const tcp::Gate& gate = gates.at(1);
+  EXPECT_EQ(gate.ack_limit, 1001);
+  answer_probe(1, 100);
+  run_for(130ms);
+  EXPECT_EQ(unreachable, (std::vector<uint32_t>{1031, 1011, 1001}));
+  EXPECT_EQ(gate.ack_limit, 1001);
+  bring(1, 70, false);
+  run_for(50ms);
+  EXPECT_EQ(gate.ack_limit, 1031);
+}
+
+TEST_F(Successor, MixesBacklogs) {
+  inherit(0, false, 2);
+  for (const ConnectionId id : {1, 2}) {
+    answer_probe(id, 0);
+    bring(id, 2000, false);
+  }
+  const auto heard = run_guest_for(20ms);
+  ASSERT_GT(heard.size(), 10);
+  for (size_t i = 1; i < heard.size(); ++i) EXPECT_NE(heard[i].first, heard[i - 1].first);
+}
+
+TEST_F(Successor, TellsAnEndBehindAShutWindowBeforeOtherInputAndTheTimer) {
+  streams = StreamKind::kPlain;
+  inherit(0, true, 2);
+  answer_probe(1, 1000);
+  answer_probe(2, 0);
+  bring(1, 4 * tcp::kWindow, true);
+  bring(2, 1, false);
+  run_for(1s);
+  ASSERT_FALSE(stream->is_probing());
+  EXPECT_TRUE(stream->is_telling_ends());
+  const auto heard = run_guest_for(1s);
+  ASSERT_GT(heard.size(), 2);
+  EXPECT_EQ(heard.end()[-2], std::pair(ConnectionId{1}, EventKind::kClose));
+  EXPECT_EQ(heard.back(), std::pair(ConnectionId{2}, EventKind::kData));
+  EXPECT_FALSE(stream->is_telling_ends());
+}
+
+TEST_F(Successor, ServesTheOthersThoughOneBacklogNeverEnds) {
+  streams = StreamKind::kPlain;
+  inherit(0, true, 2);
+  answer_probe(1, 1000);
+  answer_probe(2, 0);
+  bring(1, kGiB, false);
+  bring(2, 1, false);
+  EXPECT_EQ(std::ranges::count(run_guest_for(3s), std::pair(ConnectionId{2}, EventKind::kData)), 1);
 }
 
 TEST_F(Successor, GivesAReasonForAsLongAsItHoldsTheGuest) {

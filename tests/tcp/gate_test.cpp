@@ -10,13 +10,14 @@ namespace {
 
 struct GateTest : testing::Test {
   Verdict leave(Header wanted, uint64_t now_ns = 1) {
-    return pass_leaving(&gate, &(header = wanted), now_ns);
+    return pass_leaving(&gate, &(header = wanted), socket_next, now_ns);
   }
   Verdict arrive(Header sent) { return pass_arriving(&gate, &(header = sent)); }
 
   Gate gate{
       .ack_limit = 100, .edge_limit = 5000, .is_open = 1, .is_heard = 1, .sent_ack = 100, .sent_end = 7};
   Header header{};
+  uint32_t socket_next = 7;
 };
 
 TEST_F(GateTest, SwallowsALoweredAckThatSaysNothingNew) {
@@ -37,6 +38,24 @@ TEST_F(GateTest, ShutsTheWindowOfAPeerThatIsHeldForASecond) {
   EXPECT_EQ(leave({7, 150, 0, 9000, kAck}, 2 + kStallNs), kPassWithoutSack);
   EXPECT_EQ(header.ack, 100);
   EXPECT_EQ(header.window, 0);
+}
+
+TEST_F(GateTest, LowersAnAckToWhatTheSocketHasSentThoughItsQueueDroppedMore) {
+  gate.inherited_end = 207;
+  gate.is_catching_up = 1;
+  leave({7, 100, 100, 9000, kAck});
+  socket_next = 107;
+  leave({107, 100, 100, 9000, kAck});  // which is dropped, so the socket's timer resends the first
+  leave({7, 100, 100, 9000, kAck});
+  EXPECT_EQ(arrive({100, 207, 0, 9000, kAck}), kPass);
+  EXPECT_EQ(header.ack, 107);
+}
+
+TEST_F(GateTest, OutputThatThePeerHasTellsItNoWindow) {
+  gate.inherited_end = gate.peer_ack = 207;
+  gate.is_catching_up = 1;
+  EXPECT_EQ(leave({7, 100, 100, 9000, kAck}), kPass);
+  EXPECT_EQ(gate.sent_edge, 0);
 }
 
 // From `openssl mac -macopt hexkey:000102…0f -macopt size:8 SIPHASH`, of the bytes 0 to 19.

@@ -59,7 +59,8 @@ class ModelKernel::ModelSocket final : public Socket {
  private:
   void leave(Packet packet) {
     gate_.kernel_unacked = tcp.first_unacked();
-    if (pass_leaving(&gate_, &packet.segment.header, kernel_.now_.time_since_epoch() / 1ns) != kSwallow)
+    if (pass_leaving(&gate_, &packet.segment.header, tcp.next_new(), kernel_.now_.time_since_epoch() / 1ns) !=
+        kSwallow)
       kernel_.wire_.send(std::move(packet));
   }
 

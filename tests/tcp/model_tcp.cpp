@@ -29,7 +29,7 @@ void ModelTcp::connect(Time now) {
 void ModelTcp::repair(const Gate& gate) {
   CCR_CHECK(own_first_ == gate.first_unacked - 2);
   state_ = State::kEstablished;
-  peer_first_ = gate.ack_limit - 1;
+  window_seq_ = peer_first_ = gate.ack_limit - 1;
   peer_scale_ = gate.peer_scale;
   traits_.scale = gate.own_scale;
   peer_edge_ = 1;
@@ -57,7 +57,7 @@ void ModelTcp::send_syn() {
 }
 
 void ModelTcp::take_syn(const Segment& syn) {
-  peer_first_ = syn.header.seq;
+  window_seq_ = peer_first_ = syn.header.seq;
   if (!syn.scale) traits_.scale.reset();
   peer_scale_ = traits_.scale ? *syn.scale : 0;
   peer_edge_ = syn.header.window;
@@ -121,7 +121,10 @@ bool ModelTcp::take_ack(const Header& header, Time now) {
     next_ = std::max(next_, acked_);
     timeout_ = kFirstTimeout;
     resend_at_ = acked_ == highest_ ? Time::max() : now + timeout_;
+  } else if (is_after(window_seq_, header.seq)) {
+    return true;
   }
+  window_seq_ = header.seq;
   peer_edge_ = acked_ + (uint64_t{header.window} << peer_scale_);
   return true;
 }

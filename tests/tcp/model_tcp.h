@@ -39,6 +39,7 @@ class ModelTcp {
 
   State state() const { return state_; }
   uint32_t first_unacked() const { return seq_at(acked_); }
+  uint32_t next_new() const { return seq_at(highest_); }
   size_t unacknowledged() const { return output_.size(); }
   uint64_t arrived() const { return input_.end(); }
   size_t unread() const { return input_.size(); }
@@ -72,6 +73,7 @@ class ModelTcp {
   uint64_t next_ = 0;
   uint64_t highest_ = 0;
   uint64_t peer_edge_ = 0;
+  uint32_t window_seq_ = 0;  // SND.WL1
   Duration timeout_;
   Time resend_at_ = Time::max();
 

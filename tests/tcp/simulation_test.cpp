@@ -28,13 +28,15 @@ void add_peer(World& world) {
   world.connect(port, habits);
 }
 
-Result<> run_seed(uint64_t seed) {
+Result<> run_seed(uint64_t seed, uint64_t standing_bytes) {
   World world(seed);
   world.conditions = {.loss_percent = one_of(world, {0, 0, 1, 8}),
                       .late_percent = one_of(world, {0, 2, 10}),
                       .astray_percent = 20,
                       .longest_commit = 1ms * one_of(world, {1, 10, 40}),
-                      .most_connections = 80};
+                      .most_connections = 80,
+                      .gathers = standing_bytes == 0 && seed % 3 == 0,
+                      .standing_bytes = standing_bytes};
   const bool is_flooded = world.random(5) == 0;
   for (int i = 0; i < 40; ++i) {
     if (world.random(3) == 0) add_peer(world);
@@ -65,8 +67,11 @@ TEST_P(Simulation, NothingLeavesBeforeItsCommitAndEveryByteArrivesOnce) {
     ASSERT_EQ(std::sscanf(seeds, "%lu:%lu", &first, &end), 2);
   }
   for (uint64_t seed = first + GetParam(); seed < end; seed += kShares) {
-    const Result<> verdict = run_seed(seed);
-    ASSERT_TRUE(verdict) << "seed " << seed << " failed " << verdict.error().message;
+    for (const uint64_t standing_bytes : {kStandingBytes, uint64_t{0}}) {
+      const Result<> verdict = run_seed(seed, standing_bytes);
+      ASSERT_TRUE(verdict) << "seed " << seed << " failed, with standing windows of " << standing_bytes
+                           << ", " << verdict.error().message;
+    }
   }
 }
 

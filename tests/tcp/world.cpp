@@ -42,6 +42,11 @@ void World::start_primary() {
   primary.host = std::make_unique<ModelHost>(
       checkpoint, ModelKernel::Wire{send, claim, std::bind_front(&World::recall, this, term)}, random_(),
       now_);
+  primary.host->service().set_standing_bytes(conditions.standing_bytes);
+  if (conditions.gathers) {
+    primary.host->service().set_gathering(true);
+    primary.gathers_until = now_ + 1s;
+  }
   if (term > 1) commits_from_ = std::max(commits_from_, now_ + kLease);
   if (std::exchange(has_gone_back_, false)) return;
   primary.host->listen();
@@ -159,10 +164,15 @@ void World::step(Primary& primary) {
   ModelHost& host = *primary.host;
   host.kernel().captures_lost_percent = conditions.loss_percent;
   host.service().set_most_connections(conditions.most_connections);
+  host.service().set_standing_bytes(conditions.standing_bytes);
   host.guest().set_asleep(is_asleep_);
   host.kernel().tick();
   commit(primary);
   if (now_ < primary.runs_from) return;
+  if (now_ >= primary.gathers_until) {
+    primary.gathers_until = Time::max();
+    host.service().set_gathering(false);
+  }
   host.run();
   if (std::optional<TestEntry> entry = host.close_epoch_if_wanted()) {
     const Duration delay = 1ms * random(conditions.longest_commit / 1ms + 1);

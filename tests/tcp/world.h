@@ -39,6 +39,8 @@ class World {
     int astray_percent = 0;  // a deposed primary gets a copy
     Duration longest_commit = 2ms;
     size_t most_connections = kMaxConnections;
+    bool gathers = false;                      // each successor does, for its first second
+    uint64_t standing_bytes = kStandingBytes;  // with none, windows are as narrow as in a crowd
   };
   enum class Fault : uint8_t { kKill, kPowerCut, kFreeze, kCutOff };
 
@@ -82,6 +84,7 @@ class World {
     uint64_t term = 0;
     std::deque<Epoch> epochs{};
     Time runs_from{};
+    Time gathers_until = Time::max();
     Time ends = Time::max();
     Time keeps_until = Time::max();  // its filter
   };

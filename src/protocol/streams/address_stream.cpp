@@ -10,13 +10,11 @@ namespace ccr::protocol {
 namespace {
 
 constexpr Duration kLookForDeadInterval = 3s;
-constexpr Duration kTimeToTellEnds = 2s;
-constexpr Duration kLongestResendTimer = 125s;  // Linux backs off to two minutes, and others to one
-constexpr Duration kHastenAfter = 1s;           // by then only a peer that has backed off is left
-constexpr Duration kHastenInterval = 50ms;
-constexpr Duration kTimeToSendBacklog = 500ms;  // a window's worth, in rounds that each wait to be parked
 
-bool has_left(const tcp::Connection& socket) { return socket.has_input_ended() || is_over(socket.phase()); }
+// A successor does not know what input costs, so it mixes the backlogs in turns that grow.
+constexpr Duration kMixFor = 2s;
+constexpr size_t kTurnStep = 32;
+constexpr size_t kNoBacklog = 256;
 
 }  // namespace
 
@@ -84,7 +82,7 @@ Time AddressStream::serve(Time now) {
   serve_line();
   if (now >= next_sweep_ || group_.is_overdrawn(total_unsent_)) sweep();
   if (stage_ == Stage::kProbing) probe();
-  if (stage_ == Stage::kTellingEnds) end_outage();
+  if (stage_ != Stage::kProbing && stage_ != Stage::kServing) tell_ends();
   if (has_work()) return now;
   if (stage_ != Stage::kServing) return now + kRetryInterval;
   if (clients_.empty()) return Time::max();
@@ -103,7 +101,7 @@ void AddressStream::serve_line() {
 
 void AddressStream::serve(Client& client) {
   client.is_in_line = false;
-  if (stage_ != Stage::kServing && !has_left(client.socket)) return;
+  if (stage_ != Stage::kServing && !goes_first(client)) return;
   Connection& connection = client.connection;
   tcp::Connection& socket = client.socket;
   if (!began_) {  // credit and endings are known only once the inherited output has been delivered
@@ -155,6 +153,12 @@ void AddressStream::follow_output(Client& client) {
   if (unsent == 0 && connection.guest() == Connection::Guest::kShut) connection.end_output();
 }
 
+size_t AddressStream::next_turn(Client& client) {
+  const bool mixes = has_inherited_clients_ && now_ - began_.value_or(now_) < kMixFor;
+  if (!mixes || (client.turn == 0 && client.socket.count_readable() <= kNoBacklog)) return kMaxEventData;
+  return client.turn += kTurnStep;
+}
+
 // One that has had a turn goes round once more, and so waits behind those that have had none.
 void AddressStream::read(Client& client) {
   Connection& connection = client.connection;
@@ -163,10 +167,12 @@ void AddressStream::read(Client& client) {
   if (connection.holds_input()) {
     passed = connection.pass_held_input(client.unsent, now_);
   } else if (socket.may_read() && connection.input_room() > 0) {
-    const ByteView input = socket.read(connection.input_room());
+    const ByteView input = socket.read(std::min(connection.input_room(), next_turn(client)));
+    if (socket.take_wait_for_window()) connection.excuse_burst();
     if (!input.empty()) passed = connection.on_input(input, !socket.may_read(), client.unsent, now_);
     follow_output(client);  // the read may have found a reset
   }
+  if (passed > 0 && stage_ != Stage::kServing) telling_.input_end = input_end();
   if (connection.holds_input() ? passed > 0 : socket.may_read() && passed > 0) {
     line_up(client);
   } else if (connection.holds_input() && !std::exchange(client.awaits_answer, true)) {
@@ -196,71 +202,6 @@ void AddressStream::sweep() {
         std::ranges::max_element(clients_, {}, [](const auto& one) { return one.second.unsent; })->second;
     disconnect(worst, fmt::format("which left {} bytes unread", worst.unsent));
   }
-}
-
-void AddressStream::begin_probing() {
-  if (std::exchange(stage_, Stage::kProbing) != Stage::kProbing) probing_ = {service_->unanswered().size()};
-}
-
-// A peer has as long to answer as a gateway would have. But the clients' switch may be slower to start than
-// the hosts, so while none at all has answered, each has the Service's minute.
-void AddressStream::end_unanswered() {
-  const std::vector<tcp::Connection*> unanswered = service_->unanswered();
-  if (!probing_.first_heard && unanswered.size() < probing_.unanswered) probing_.first_heard = now_;
-  if (!probing_.first_heard || now_ - *probing_.first_heard < kRetireSilentAfter) return;
-  for (const tcp::Connection* socket : unanswered) {
-    if (Client* client = find(socket->id()); client != nullptr && client->is_announced)
-      disconnect(*client, "which did not answer after an outage");
-  }
-}
-
-// What a peer has yet to resend may end with a FIN, and nothing tells that before its own timer has run out.
-// More may then wait behind what it had sent.
-bool AddressStream::awaits_resent_input() {
-  if (const std::vector<tcp::Connection*> unsettled = service_->unsettled(); !unsettled.empty()) {
-    const Duration waited = now_ - probing_.first_heard.value_or(now_);
-    if (waited >= kHastenAfter && now_ >= probing_.next_hastening) {
-      probing_.next_hastening = now_ + kHastenInterval;
-      for (tcp::Connection* socket : unsettled) socket->hasten();
-    }
-    if (waited > kRetireSilentAfter && !std::exchange(probing_.has_warned, true))
-      environment_.warn(why_waiting().value_or(""));
-    if (waited < kLongestResendTimer) return true;
-  }
-  if (!probing_.settled) probing_.settled = now_;
-  const auto is_sending = [](const auto& one) {
-    return one.second.socket.may_read() && !has_left(one.second.socket);
-  };
-  return now_ - *probing_.settled < kTimeToSendBacklog && std::ranges::any_of(clients_, is_sending);
-}
-
-std::optional<std::string> AddressStream::why_waiting() {
-  if (!began_ || !is_probing()) return std::nullopt;
-  const std::vector<tcp::Connection*> unsettled = service_->unsettled();
-  if (unsettled.empty()) return "after an outage its guest waits for its clients' backlog";
-  const tcp::Tuple& first = (*std::ranges::min_element(unsettled, {}, &tcp::Connection::id))->tuple();
-  return fmt::format("after an outage its guest waits for the client at {}{}, which may have left",
-                     first.peer.text(first.peer_port),
-                     unsettled.size() > 1 ? fmt::format(" and {} more", unsettled.size() - 1) : "");
-}
-
-void AddressStream::probe() {
-  end_unanswered();
-  if (awaits_resent_input()) return;
-  for (auto& [id, client] : clients_) line_up(client);
-  while (has_work()) serve_line();
-  stage_ = Stage::kTellingEnds;
-  tells_ends_until_ = now_ + kTimeToTellEnds;
-}
-
-// An end may stand behind input that passes only as the guest answers.
-void AddressStream::end_outage() {
-  const auto is_leaving = [](const auto& one) {
-    return has_left(one.second.socket) && (one.second.connection.holds_input() || one.second.is_in_line);
-  };
-  if (now_ < tells_ends_until_ && std::ranges::any_of(clients_, is_leaving)) return;
-  stage_ = Stage::kServing;
-  for (auto& [id, client] : clients_) line_up(client);
 }
 
 // A reset, so that the client cannot take what it got for all that there was.

@@ -57,6 +57,8 @@ class AddressStream final : public InputStream, public tcp::Listener {
   // R7: the guest waits until the input has the end of each connection that died in an outage.
   bool is_probing() const { return stage_ == Stage::kProbing; }
   void begin_probing();
+  // Some of those ends pass only as the guest takes what is ahead of them. Its timer waits for that too.
+  bool is_telling_ends() const { return stage_ != Stage::kServing || input_.begin() < telling_.input_end; }
   void reset_peers_of(const tcp::Table& former) { service_->reset_peers_of(former); }
   void on_consumed(uint64_t offset);
   bool wants_commit(Time now) const { return service_->wants_commit(now); }
@@ -78,8 +80,9 @@ class AddressStream final : public InputStream, public tcp::Listener {
   void on_ready(tcp::Connection& socket) override;
 
  private:
-  // After an outage only the clients that have left are read at first.
-  enum class Stage : uint8_t { kProbing, kTellingEnds, kServing };
+  // After an outage only the clients that have left are read at first, and then those whose end may stand
+  // behind a shut window.
+  enum class Stage : uint8_t { kProbing, kTellingEnds, kDrainingBacklogs, kServing };
   struct Client {
     Client(Connection begun, tcp::Connection& own) : connection(std::move(begun)), socket(own) {}
 
@@ -87,7 +90,9 @@ class AddressStream final : public InputStream, public tcp::Listener {
     tcp::Connection& socket;
     uint64_t taken = socket.taken();  // these two when it was last served
     uint64_t unsent = 0;
+    size_t turn = 0;            // the last one's bytes, while backlogs are mixed
     bool is_announced = false;  // by a kOpen
+    bool may_hide_its_end = false;
     bool is_in_line = false;
     bool awaits_answer = false;
   };
@@ -105,6 +110,14 @@ class AddressStream final : public InputStream, public tcp::Listener {
   void close(tcp::Connection& socket);
   void begin();
 
+  // address_stream_outage.cpp
+  bool goes_first(const Client& client) const;
+  void probe();
+  void end_unanswered();
+  bool awaits_resent_input();
+  void tell_ends();
+  void enter(Stage stage);
+
   Client& add(tcp::Connection& socket, Connection::State state = {});
   Client* find(ConnectionId id);
   void line_up(Client& client);
@@ -113,12 +126,9 @@ class AddressStream final : public InputStream, public tcp::Listener {
   bool has_lost_its_port(const tcp::Connection& socket) const;
   void announce(Client& client);
   void follow_output(Client& client);
+  size_t next_turn(Client& client);
   void read(Client& client);
   void sweep();
-  void probe();
-  void end_unanswered();
-  bool awaits_resent_input();
-  void end_outage();
   void disconnect(Client& client, std::string_view reason);
   void remove(Client& client);
 
@@ -144,10 +154,14 @@ class AddressStream final : public InputStream, public tcp::Listener {
     size_t unanswered = 0;            // at its beginning
     std::optional<Time> first_heard;  // from any peer, which shows that the others can be reached
     std::optional<Time> settled;
-    Time next_hastening{};
     bool has_warned = false;
   } probing_;
-  Time tells_ends_until_{};
+  struct Telling {
+    uint64_t input_end = 0;  // of what has gone first
+    Time progressed{};
+    Time drains_until{};
+  } telling_;
+  bool has_inherited_clients_ = false;
 
   Index released_ = 0;
   uint64_t output_end_;

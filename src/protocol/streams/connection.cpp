@@ -102,10 +102,30 @@ size_t Connection::on_input(ByteView input, bool is_whole, uint64_t unsent, Time
 
 size_t Connection::pass_held_input(uint64_t unsent, Time now) {
   ration_.on_answered(group_.answered_);
-  const size_t passed = pass(state_.held.view(), unsent, now);
+  const size_t passed = pass(state_.held.view().first(std::min(held_bytes(), kMaxEventData)), unsent, now);
   const ByteView rest = state_.held.view().subspan(passed);
   state_.held = rest.empty() ? Blob() : state_.held.slice(rest);
   return passed;
+}
+
+void Connection::hold(ByteView input) {
+  state_.input_credit -= std::min<uint64_t>(state_.input_credit, input.size());
+  holds_whole_read_ = false;
+  Bytes all;
+  all.reserve(held_bytes() + input.size());
+  append(all, state_.held.view());
+  append(all, input);
+  state_.held = Blob(std::move(all));
+}
+
+void Connection::pass_all_held_input() {
+  const Blob held = std::exchange(state_.held, {});
+  for (ByteView rest = held.view(); !rest.empty();) {
+    const size_t size = std::min(rest.size(), kMaxEventData);
+    push(EventKind::kData, rest.first(size));
+    ration_.on_passed(size, group_.stream_.input_end());
+    rest = rest.subspan(size);
+  }
 }
 
 // After the guest's close, input is read and thrown away: closing a socket with unread input would reset

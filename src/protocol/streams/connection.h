@@ -61,6 +61,7 @@ class Connection {
   bool has_input_ended() const { return state_.input == Input::kEnded; }
   bool has_output_ended() const { return state_.output != Output::kOpen; }
   bool holds_input() const { return !state_.held.empty(); }
+  size_t held_bytes() const { return state_.held.size(); }
 
   // `unsent` is always the output that its socket has yet to take.
 
@@ -74,10 +75,13 @@ class Connection {
   bool is_too_slow(uint64_t unsent, Time now) const;  // so it must be disconnected
 
   void expect_backlog() { ration_.expect_backlog(); }
+  void excuse_burst() { ration_.excuse_burst(); }
   size_t input_room() const;  // for one read
   // Both return how many bytes passed. The rest is held. `is_whole`: that read has emptied the socket.
   size_t on_input(ByteView input, bool is_whole, uint64_t unsent, Time now);
   size_t pass_held_input(uint64_t unsent, Time now);
+  void hold(ByteView input);   // of any size, behind what is held
+  void pass_all_held_input();  // whatever it costs
 
   void on_dialled(std::string_view peer);
   void fail_dial(int error);

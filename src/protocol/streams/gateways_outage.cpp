@@ -42,7 +42,10 @@ bool Gateways::may_have_dead_connections() const {
   });
 }
 
-bool Gateways::holds_timer() const { return outage_ != Outage::kOver || events_consumed_ < closes_until_; }
+bool Gateways::holds_timer() const {
+  return outage_ != Outage::kOver || events_consumed_ < closes_until_ ||
+         (address_ != nullptr && address_->is_telling_ends());
+}
 
 std::optional<StreamUpdate> Gateways::take_outage_mark() {
   wants_outage_mark_ &= holds_timer();

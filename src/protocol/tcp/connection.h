@@ -4,6 +4,7 @@
 #pragma once
 
 #include "base/time.h"
+#include "protocol/tcp/budget.h"
 #include "protocol/tcp/kernel.h"
 #include "protocol/tcp/urgent_bytes.h"
 
@@ -11,7 +12,8 @@ namespace ccr::protocol::tcp {
 
 class Connection;
 
-inline constexpr uint64_t kMaxParkedBytes = 64 * kMiB;  // of all connections. Beyond it, windows shut
+inline constexpr uint64_t kStandingBytes = 4 * kMiB;      // of all windows that are not lent
+inline constexpr uint64_t kMostParkedToLend = 64 * kMiB;  // of all connections. Beyond it, no window is lent
 
 // Cheap, and always on.
 struct Counters {
@@ -42,6 +44,7 @@ struct Commons {
   enum Line : uint8_t {
     kToRecord,  // in the next commit
     kToMark,    // its output has changed since the last mark
+    kToOpen,    // its window, as the budget allows
     kToFlush,
     kToWatch,  // it has a timer
     kToTell,   // the application
@@ -63,6 +66,9 @@ struct Commons {
   uint64_t written_bytes = 0;  // ever
   uint64_t parked_bytes = 0;   // now
   uint64_t stored_bytes = 0;
+  uint64_t standing_bytes = kStandingBytes;
+  Budget budget{};
+  bool is_gathering = false;  // as in Service::set_gathering
   size_t half_open = 0;
   size_t live = 0;  // not yet over
   Counters counters{};
@@ -85,10 +91,13 @@ class Connection {
 
   ByteView read(size_t most);  // the next bytes, or none. They last until the Service's or its next call
   bool may_read() const;       // if not, Listener::on_ready will say when
+  size_t count_readable();     // by the next read
   bool has_input_ended() const { return status_.input_ended; }  // by a FIN. Bytes may be left to read
   bool is_at_end() const;                                       // all is read, up to a FIN or a reset
   void consume(uint64_t bytes);  // the guest has, in the epoch whose changes are taken next
   uint64_t consumed() const { return input_.begin(); }
+  bool is_held_back() const;  // by its window, or was just now. So its peer may have more, and an end
+  bool take_wait_for_window() { return std::exchange(has_waited_for_window_, false); }  // since the last call
   void set_input_note(uint64_t note);  // it is committed with the next changes
   uint64_t input_note() const { return input_note_; }
 
@@ -102,10 +111,6 @@ class Connection {
   uint64_t output_note() const { return output_note_; }
   uint64_t taken() const { return sent_; }  // by the socket. A successor's count may start lower
   uint64_t unsent() const { return output_.end() - sent_; }
-
-  // For a peer that has input to resend, and may have backed off for minutes. One with IP_RECVERR sees an
-  // error.
-  void hasten();
 
   // It goes into the next commit, and the peer is reset after its release. It also fails a dial.
   void abort(int error);  // close() must still follow
@@ -173,6 +178,25 @@ class Connection {
   uint64_t stored() const { return recorded_.stored_end - recorded_.acknowledged; }
   void end_if_finished();
 
+  // connection_window.cpp
+  uint64_t arrived() const;
+  uint64_t invited() const { return std::max(edge_, former_edge_); }
+  uint64_t standing_window() const;
+  uint64_t due_window(bool is_filled) const;
+  bool has_filled_window() const;
+  void charge();
+  void open_window();
+  Time follow_loan();
+
+  // connection_resending.cpp
+  void hold_last_ack();
+  void end_hold();
+  void on_heard_again();
+  void tell_window();
+  bool owes_input() const;
+  void hasten();
+  Time follow_resending();
+
   // connection_segments.cpp: what the owner says itself.
   void take_options(const Segment& syn);
   bool on_segment(const Segment& segment);  // false if it calls for a reset
@@ -200,7 +224,7 @@ class Connection {
   uint32_t released_ack() const {
     return ack_at(released_.received + released_.urgent) + released_.input_ended;
   }
-  uint32_t released_edge() const { return ack_at(released_.consumed + released_.urgent) + kWindow; }
+  uint32_t released_edge() const { return ack_at(edge_ + released_.urgent); }
   uint8_t own_scale() const { return handshake_.peer_scale ? kOwnScale : 0; }
   bool is_settled();
 
@@ -225,6 +249,22 @@ class Connection {
   bool awaits_resent_input_ = false;     // the first since a takeover
   std::pair<uint32_t, int> repeated_{};  // meanwhile: a segment's number beyond the hole, and how often
   Time narrow_until_ = Time::max();      // while the window is kept narrow
+
+  uint64_t edge_ = 0;         // of the window, as an offset. At most kWindow past the released `consumed`
+  uint64_t former_edge_ = 0;  // of a loan that was taken back. What the peer sent by then may be parked
+  uint64_t expected_ = 0;     // the end of a fresh loan
+  uint64_t charged_ = 0;      // to the budget
+  Time lent_at_ = Time::min();
+  Time used_at_ = Time::min();  // the loan
+  bool is_borrower_ = false;
+  bool has_waited_for_window_ = false;
+
+  Time next_look_at_resending_ = Time::max();
+  uint64_t arrived_before_ = 0;  // at the last such look
+  int looks_at_resending_ = 0;
+  std::vector<uint32_t> earlier_acks_;  // that the peer may have had last, newest first
+  uint32_t held_ack_ = 0;
+  bool holds_ack_ = false;
 
   ByteRun output_;        // from what the peer is known to have
   uint64_t written_ = 0;  // by the application. A successor's may lag the output that it has inherited

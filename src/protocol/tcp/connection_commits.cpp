@@ -36,7 +36,7 @@ Change Connection::take_change(size_t& room) {
 }
 
 void Connection::park(Change& change, size_t& room) {
-  const uint64_t allowed = kMaxParkedBytes - std::min(kMaxParkedBytes, commons_.parked_bytes);
+  const uint64_t allowed = invited() - std::min(invited(), recorded_.received);
   const uint64_t count = std::min({input_.end() - recorded_.received, uint64_t{room}, allowed});
   change.parked = input_.view(recorded_.received, recorded_.received + count);
   recorded_.received += count;
@@ -79,6 +79,8 @@ Connection::Promise Connection::promise() const {
 }
 
 void Connection::act_on_release() {
+  expected_ = 0;
+  charge();
   if (is_over(released_.phase)) {
     if (leaving_ != Leaving::kNotYet) return;
     leaving_ = Leaving::kSaidGoodbye;
@@ -88,6 +90,7 @@ void Connection::act_on_release() {
     gate_ = nullptr;
   } else if (socket_ && has_spoken_) {
     set_limits();
+    line_up(Commons::kToOpen);
     line_up(Commons::kToFlush);
   } else if (released_.phase == Phase::kDialling) {
     if (phase() == Phase::kDialling && calls_ == 0) begin_calling(false);

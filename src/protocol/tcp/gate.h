@@ -55,6 +55,7 @@ struct Gate {
 
 CCR_GATE_FUNCTION int is_after(__u32 a, __u32 b) { return (__s32)(a - b) > 0; }
 CCR_GATE_FUNCTION __u32 earlier(__u32 a, __u32 b) { return is_after(a, b) ? b : a; }
+CCR_GATE_FUNCTION __u32 later(__u32 a, __u32 b) { return is_after(a, b) ? a : b; }
 
 CCR_GATE_FUNCTION __u32 end_of(const struct Header* header) {
   return header->seq + header->length + (header->flags & kFin);
@@ -80,14 +81,20 @@ CCR_GATE_FUNCTION int is_stalled(struct Gate* gate, __u32 ack, __u64 now_ns) {
   return now_ns - gate->held_since_ns > kStallNs;
 }
 
-// For a segment of the socket's. It changes the header to what may be said.
-CCR_GATE_FUNCTION enum Verdict pass_leaving(struct Gate* gate, struct Header* header, __u64 now_ns) {
+// For a segment of the socket's. It changes the header to what may be said. `socket_next` is its SND.NXT,
+// which has not passed a segment that the device's queue dropped behind the filter.
+CCR_GATE_FUNCTION enum Verdict pass_leaving(struct Gate* gate, struct Header* header, __u32 socket_next,
+                                            __u64 now_ns) {
   if (!CCR_SHARED(gate->is_open) || (header->flags & (kSyn | kFin | kRst)) != 0) return kSwallow;
   if (!CCR_SHARED(gate->is_heard) && header->length != 0) return kSwallow;  // the owner does the probing
   const __u32 end = header->seq + header->length;
   const __u32 wanted = header->ack;
-  if (is_after(end, gate->sent_end)) gate->sent_end = end;
-  if (!is_after(gate->inherited_end, gate->sent_end)) gate->is_catching_up = 0;
+  if (gate->is_catching_up && gate->is_heard) {
+    gate->sent_end = later(end, socket_next);
+  } else if (is_after(end, gate->sent_end)) {
+    gate->sent_end = end;
+  }
+  if (!is_after(gate->inherited_end, socket_next)) gate->is_catching_up = 0;
   gate->kernel_edge = wanted + ((__u32)header->window << (gate->own_scale & 15));
   // A full fence: either this sees the owner's new limits, or the owner sees what the socket wanted.
   __sync_lock_test_and_set(&gate->kernel_ack, wanted);
@@ -105,8 +112,11 @@ CCR_GATE_FUNCTION enum Verdict pass_leaving(struct Gate* gate, struct Header* he
   if (is_bare) header->seq = next_seq(gate);
   if (CCR_SHARED(gate->is_finishing) && header->seq + header->length == gate->finish_at)
     header->flags |= kFin;
-  gate->sent_ack = ack;
-  gate->sent_edge = edge;
+  // The peer learns nothing from a segment that it already has, or from a probe.
+  if (is_bare || is_after(end, gate->is_catching_up ? gate->peer_ack : gate->kernel_unacked)) {
+    gate->sent_ack = ack;
+    gate->sent_edge = edge;
+  }
   return ack == wanted ? kPass : kPassWithoutSack;  // its blocks would report the held bytes as lost
 }
 
@@ -115,8 +125,9 @@ CCR_GATE_FUNCTION enum Verdict pass_leaving(struct Gate* gate, struct Header* he
 CCR_GATE_FUNCTION int fits_output(const struct Gate* gate, __u32 ack) {
   const __u32 unacked = CCR_SHARED(gate->kernel_unacked);
   const __u32 oldest = unacked - gate->own_first < kOldestAck ? gate->own_first : unacked - kOldestAck;
-  const int has_caught_up = gate->is_heard && !gate->is_catching_up;
-  const __u32 newest = has_caught_up ? CCR_SHARED(gate->sent_end) + 1 : gate->inherited_end;
+  const __u32 own = CCR_SHARED(gate->sent_end) + 1;  // with a FIN
+  __u32 newest = gate->inherited_end;
+  if (gate->is_heard) newest = gate->is_catching_up ? later(own, newest) : own;
   return ack - oldest <= newest - oldest;
 }
 
@@ -186,8 +197,8 @@ CCR_GATE_FUNCTION enum Verdict pass_arriving(struct Gate* gate, struct Header* h
   if (is_ack && has_urgent_byte(header) && !mark_urgent_byte(gate, header)) return kSwallowAndTell;
   const int is_late_copy = header->is_late_copy;
   header->is_late_copy = 0;
-  header->flags &= ~kUrg;  // every number must be a byte that is read
-  if (!is_ack) return kPass;
+  header->flags &= ~kUrg;                                     // every number must be a byte that is read
+  if (!is_ack) return gate->is_heard ? kPass : kPassAndTell;  // a reset may answer an ACK that was held
   if (CCR_SHARED(gate->is_muted)) return pass_only_data(gate, header);
   if (is_late_copy && !fits_output(gate, header->ack)) return kSwallow;
   const __u32 ack = header->ack;

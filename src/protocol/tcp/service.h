@@ -57,6 +57,7 @@ class Service {
   void set_most_connections(size_t most) { most_connections_ = std::min(most, kMaxConnections); }
   // Of all slow peers' output. Beyond it, the one that holds the most is reset.
   void set_most_stored_bytes(uint64_t most) { most_stored_bytes_ = most; }
+  void set_standing_bytes(uint64_t bytes) { commons_.standing_bytes = bytes; }
   Connection* find(ConnectionId id);  // nothing once it is closed, unless it is still to be resolved
 
   // An output call, for an id with kOutboundBit. It returns the inherited one if there is one.
@@ -78,6 +79,8 @@ class Service {
   // The guest or its replicas are working off a backlog. Parked input is logged whole, beside the epoch that
   // consumes it, so it would lengthen the queue that it waits in.
   void put_off_parking(Time now) { commons_.behind_at = now; }
+  // After an outage the guest waits for the ends of input, so windows are as wide as parking allows (R7).
+  void set_gathering(bool is_gathering);
   Time tick(Time now);
 
   // From the kernel.
@@ -103,6 +106,7 @@ class Service {
  private:
   struct Commit {
     uint64_t index = 0;
+    Time taken{};
     std::vector<std::pair<Connection*, Connection::Promise>> promises;
     std::vector<ConnectionId> forgotten;
     std::vector<Segment> resets;
@@ -117,6 +121,7 @@ class Service {
   Time forget_lingerers();
   void erase(const std::vector<ConnectionId>& ids);  // in order
   void watch();
+  void open_windows();
   void evict_if_full();
   void tell(Connection& connection);
   template <typename Visit>

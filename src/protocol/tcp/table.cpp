@@ -1,5 +1,6 @@
 #include "protocol/tcp/table.h"
 
+#include <algorithm>
 #include <cstring>
 
 #include "base/hash.h"
@@ -183,7 +184,11 @@ bool Table::apply(const Change& change) {
   if (record.input.empty() && record.output.empty()) record.checksum = 0;
   record.resumes_at += change.marked;
   held_bytes_ += record.input.size() + record.output.size();
-  if (record.status.input_ended && record.input.end() != received) return false;
+  if (record.input.end() != received) {
+    if (record.status.input_ended) return false;
+    std::shift_right(record.earlier_ends.begin(), record.earlier_ends.end(), 1);
+    record.earlier_ends.front() = received;
+  }
   if (change.status) record.status = *change.status;
   if (change.input_note) record.input_note = *change.input_note;
   if (change.output_note) record.output_note = *change.output_note;

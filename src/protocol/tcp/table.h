@@ -63,6 +63,9 @@ struct ConnectionRecord {
   uint64_t input_note = 0;  // the application's own
   uint64_t output_note = 0;
   uint64_t checksum = 0;  // a Table's, of `input` and `output`. It is never stored
+  // Where the input ended before the last changes to that, newest first. A peer that missed the last ACKs has
+  // one of these. They are never saved, since the entries after an image bring them.
+  std::array<uint64_t, 8> earlier_ends{};
 };
 
 // How one record changes. Its views belong to the caller.

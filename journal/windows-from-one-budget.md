@@ -1,0 +1,46 @@
+# Windows from one budget
+
+An address invited 256 KiB from every peer, whatever it could commit. Past capacity, that input waited unacknowledged until it was parked.
+So it crossed the link twice, the peers' timers grew to seconds, and the hosts grew by gigabytes: bugs 11101 to 11105.
+
+## The rules
+
+| | Rule |
+|---|---|
+| W | One budget opens all windows. It is the input that was released in the last 75 ms plus two quickest commits, within 256 KiB and 4 MiB. While more is uncommitted no window moves, and peers wait in line. A standing window is 4 MiB divided among all, and at least three segments. A peer that fills it borrows more, until it has rested for 100 ms |
+| P | What was let in may be parked. At 64 MiB lending stops, and not parking. A successor's window covers its peer's flight |
+| H | Every successor hastens a peer that still owes input 100 ms after its answer |
+| M | A successor mixes backlogs, in turns that grow by 32 bytes |
+
+The cap on parking and the stream's own hastening are gone. Putting off parking behind a backlog stays: the budget allows a queue of over 50 ms, which would otherwise be parked.
+
+## Each alone
+
+A prototype on 0.6.0, in single runs on four crowded cores:
+
+| Bug | One rule alone | All four |
+|---|---|---|
+| 11101 | W passes | Drains in 20 s, and parks nothing |
+| 11102 | P or W passes. H fails | 3 s |
+| 11103 | P passes, in 21 s | 7 and 12 s |
+| 11104 | W passes, at 0.95 s. H fails, at 3.9 s | 0.79 and 0.89 s |
+| 11105 | Not tried | 232 MiB |
+| 11107, 11108 | H passes. W with P fails | 0.2 and 0.1 s |
+| 7503 | M passes. Without it, 1.6 to 2 s | Passes |
+| 7301 | H fails | **Fails,** at 1.2 and 2.1 s |
+
+With 300 clients of 30 kB, it served 5,000 requests a second in full, and 4,900 to 5,900 when offered 40,000. The clients' timers stayed near 240 ms, against 1,700 to 2,800.
+
+## What the prototype got wrong
+
+- It took back a loan 100 ms after the window was last full. A peer that its own congestion window limits never fills one, and was cut off in mid-flight. A loan now lasts while it is used, and what was sent within it may still be parked.
+- It charged whatever had arrived. By reading, a peer that overran its window could then have kept all the others' shut.
+- After an outage it divided 64 MiB among all connections, idle ones too. Now a window that is filled doubles.
+
+## What it costs, and what is not assured
+
+- Silence in a failover is the takeover plus rounds of the line. Rounds of 300 ms gave 1.6 to 2.1 s. With 4,500 greedy clients, silences reach 7 s with no fault.
+- The bound is not one number: standing windows and 64 MiB of parking come on top of the budget.
+- A loan ends by shrinking a window, which RFC 9293 discourages, though it requires a peer to bear it. Only Linux and the model were tried.
+- Among many connections, a large message takes one more round trip.
+- Where commits usually take far longer than the quickest, the budget stays near its least. Before tuning, a link of 50 Mbit/s kept 76% of its best. Far replicas, slow disks and fixed epochs were not measured.
