@@ -2,6 +2,7 @@
 
 #include <linux/fib_rules.h>
 #include <linux/rtnetlink.h>
+#include <net/if.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -23,10 +24,15 @@ Result<> unless_there(Result<> result) {
   return !result && result.error().code == EEXIST ? Result<>() : result;
 }
 
-Result<> add_rule(uint8_t family, uint32_t priority) {
+// Only for what arrives on the device: a check of sources asks with the same mark, and must not find the
+// addresses local.
+Result<> add_rule(const Device& device, uint8_t family, uint32_t priority) {
+  Bytes name(device.name.begin(), device.name.end());
+  name.resize(IFNAMSIZ);
   return unless_there(NetlinkRequest(RTM_NEWRULE, NLM_F_CREATE | NLM_F_EXCL,
                                      fib_rule_hdr{.family = family, .action = FR_ACT_TO_TBL})
                           .add(FRA_PRIORITY, priority)
+                          .add(FRA_IIFNAME, name)
                           .add(FRA_FWMARK, kDeliverMark)
                           .add(FRA_TABLE, kRoutingTable)
                           .send(fmt::format("add a routing rule, which needs CONFIG_IP{}_MULTIPLE_TABLES",
@@ -102,7 +108,7 @@ Result<> add_routing_rules(const Device& device) {
     const auto is_served = [&](const tcp::Subnet& own) {
       return family_of(own.ip) == family && own.ip.is_unicast();
     };
-    if (std::ranges::any_of(device.addresses, is_served)) CCR_TRY(add_rule(family, kRulePriority));
+    if (std::ranges::any_of(device.addresses, is_served)) CCR_TRY(add_rule(device, family, kRulePriority));
   }
   return {};
 }
@@ -116,10 +122,10 @@ Result<> deliver_marked_packets(const Device& device, const tcp::Subnet& address
   if (works()) return {};
   const uint8_t family = family_of(address.ip);
   CCR_TRY(add_route(address.ip));
-  CCR_TRY(add_rule(family, kRulePriority));
+  CCR_TRY(add_rule(device, family, kRulePriority));
   if (neighbours.empty() || works()) return {};
   const uint32_t priority = CCR_TRY(priority_ahead_of_all(family));
-  CCR_TRY(add_rule(family, priority));
+  CCR_TRY(add_rule(device, family, priority));
   if (works()) return {};
   remove_default_route(family);
   if (works()) return {};

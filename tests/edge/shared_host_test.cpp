@@ -82,6 +82,74 @@ TEST_P(SharedHost, ItsRulesAndTranslationsStopNoClient) {
   finish_all();
 }
 
+TEST_P(SharedHost, AGoodbyeShutsNoPortOutAndLetsNoneIn) {
+  run_on_hosts(
+      "nft 'add table inet wall; add chain inet wall in { type filter hook input priority 0; }; "
+      "add rule inet wall in ct state established accept; "
+      "add rule inet wall in meta l4proto tcp ct state invalid drop'");
+  const auto connect_from = [&](uint16_t port) -> Peer& {
+    Fd socket = open_socket();
+    const net::SocketAddress from = socket_address(network_->address(1).ip, port);
+    EXPECT_TRUE(set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1, "SO_REUSEADDR"));
+    EXPECT_EQ(::bind(socket.get(), from.get(), from.size), 0);
+    return connect(std::move(socket), tcp::kEchoPort, {.total = 100});
+  };
+  const auto has_ended = [&](const Peer& peer) {
+    return run_until([&] { return peer.state() == Peer::State::kEnded && peer.unacknowledged() == 0; }, 5s);
+  };
+  ASSERT_TRUE(has_ended(connect_from(20000)));
+  ASSERT_TRUE(has_ended(connect_from(20001)));
+  peers_.clear();
+  network_->run(Network::kSecondHost, "nft add rule inet wall in tcp sport 20001 drop");
+  fail_over(Fault::kPowerCut);
+  const Peer& banned = connect_from(20001);
+  EXPECT_TRUE(has_ended(connect_from(20000)));
+  EXPECT_EQ(banned.sent(), 0);
+}
+
+TEST_P(SharedHost, ItsMasqueradeStopsNoDial) {
+  network_->run(
+      machine_,
+      fmt::format(
+          "nft 'add table {0} nat; add chain {0} nat out {{ type nat hook postrouting priority 100; }}; "
+          "add rule {0} nat out oifname eth0 meta l4proto tcp masquerade'",
+          family()));
+  accept_dial(4000);
+  EXPECT_TRUE(run_until_all_progress());
+}
+
+TEST_P(SharedHost, ItsCheckOfSourcesByMarkStopsNoLocalClient) {
+  network_->run(
+      machine_,
+      "nft 'add table inet wall; add chain inet wall early { type filter hook prerouting priority 10; }; "
+      "add rule inet wall early meta l4proto tcp fib saddr . mark . iif oif missing drop'");
+  connect(network_->inside(machine_, [this] { return open_socket(); }), tcp::kEchoPort, {});
+  EXPECT_TRUE(run_until_all_progress());
+}
+
+// A reset for the ports' last connection may close the entry that a new SYN has made. Nor can the tracking
+// follow a handshake on a bridge. Here it misses the SYN.
+TEST_P(SharedHost, AnAcceptedClientIsEstablishedWhateverItsTrackingHasSeen) {
+  network_->run(
+      machine_,
+      "nft 'add table inet wall; add chain inet wall early { type filter hook prerouting priority -300; }; "
+      "add rule inet wall early tcp flags syn notrack; "
+      "add chain inet wall in { type filter hook input priority 0; }; "
+      "add rule inet wall in meta l4proto tcp ct state invalid drop'; "
+      "echo 0 >/proc/sys/net/netfilter/nf_conntrack_tcp_loose");
+  connect(tcp::kEchoPort);
+  EXPECT_TRUE(run_until_all_progress());
+}
+
+TEST_P(SharedHost, AConnectionKeepsTheMarkThatItsFirewallGaveIt) {
+  network_->run(machine_,
+                "nft 'add table inet wall; add chain inet wall in { type filter hook input priority 0; }; "
+                "add rule inet wall in tcp flags syn ct mark set 7; "
+                "add rule inet wall in meta l4proto tcp ct mark != 7 drop'");
+  connect(tcp::kEchoPort);
+  EXPECT_TRUE(run_until_all_progress());
+}
+
 TEST_P(SharedHost, ItsRoutesBySourceServeAFarClient) {
   network_->add_router(1500);
   network_->run(
