@@ -90,21 +90,30 @@ TEST_P(SharedHost, AGoodbyeShutsNoPortOutAndLetsNoneIn) {
   const auto connect_from = [&](uint16_t port) -> Peer& {
     Fd socket = open_socket();
     const net::SocketAddress from = socket_address(network_->address(1).ip, port);
-    EXPECT_TRUE(set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1, "SO_REUSEADDR"));
-    EXPECT_EQ(::bind(socket.get(), from.get(), from.size), 0);
-    return connect(std::move(socket), tcp::kEchoPort, {.total = 100});
+    EXPECT_TRUE(run_until([&] { return ::bind(socket.get(), from.get(), from.size) == 0; }));
+    return connect(std::move(socket), tcp::kSinkPort,
+                   {.message_bytes = tcp::kShortBytes, .interval = 1h, .echoed = tcp::kShortBytes});
   };
-  const auto has_ended = [&](const Peer& peer) {
-    return run_until([&] { return peer.state() == Peer::State::kEnded && peer.unacknowledged() == 0; }, 5s);
-  };
-  ASSERT_TRUE(has_ended(connect_from(20000)));
-  ASSERT_TRUE(has_ended(connect_from(20001)));
-  peers_.clear();
-  network_->run(Network::kSecondHost, "nft add rule inet wall in tcp sport 20001 drop");
+  for (const uint16_t port : {5555, 5556}) {  // the guest closes first, so each is free again at once
+    const Peer& peer = connect_from(port);
+    ASSERT_TRUE(run_until([&] { return peer.has_seen_end(); }));
+    finish_all();
+  }
+  network_->run(Network::kSecondHost, "nft add rule inet wall in tcp sport 5556 drop");
   fail_over(Fault::kPowerCut);
-  const Peer& banned = connect_from(20001);
-  EXPECT_TRUE(has_ended(connect_from(20000)));
+  const Peer& banned = connect_from(5556);
+  const Peer& welcome = connect_from(5555);
+  EXPECT_TRUE(run_until([&] { return welcome.has_seen_end(); }));
   EXPECT_EQ(banned.sent(), 0);
+}
+
+TEST_P(SharedHost, ItsFirewallsResetRefusesAClient) {
+  network_->run(machine_,
+                "nft 'add table inet wall; add chain inet wall in { type filter hook input priority 0; }; "
+                "add rule inet wall in meta l4proto tcp reject with tcp reset'");
+  const Peer& peer = connect(tcp::kEchoPort);
+  ASSERT_TRUE(run_until([&] { return peer.state() == Peer::State::kFailed; }));
+  EXPECT_EQ(peer.error(), ECONNREFUSED);
 }
 
 TEST_P(SharedHost, ItsMasqueradeStopsNoDial) {
