@@ -25,6 +25,38 @@ Table 3271 has only the workloads' addresses. Its rule moves ahead of others onl
 
 A prototype removed 0.6.0's default route each second. That would have cut off a process of 0.6.0 on the same machine, as in an upgrade in place. It also asked the kernel from the primary's thread, which can wait for another tool's lock. The host's chores now do that.
 
+## What the firewall's tracking is told
+
+We had guessed that a SYN through netfilter was enough for conntrack to follow the rest. A model tester found four ways in which it was not, three of them regressions.
+
+| Packet | What conntrack made of it | Now |
+|---|---|---|
+| A goodbye, with no socket (13507) | A connection from the address, against which the port's next SYN was invalid | An entry in TIME_WAIT comes first, unless there is one |
+| A client's segments on a bridge (13502) | The wire's numbers one way, and inner ones the other | Each socket's entry is established and liberal |
+| A stale reset between a SYN and its socket (13505) | A closed connection | The same |
+| A dial's SYN (13504) | A flow to masquerade | An entry in SYN_SENT comes first. Netfilter translates no entry that exists, but the firewall still takes it for new |
+
+| Option | Verdict |
+|---|---|
+| Delete the entry after a goodbye | No. It may be a new SYN's by then |
+| Replace each accepted client's entry, as an inherited one's | No. That drops the marks which the firewall gave it, and makes a flood's half-open connections assured. It is changed in place |
+| `notrack` rules of ccr's own | No. A firewall that admits only what is established would drop everything |
+
+Left: the recalled SYN of a finished connection leaves an entry for 120 s, by which a client that was banned since got in once.
+
+## The address is not local
+
+ufw drops a new packet unless its destination is local (13501). `addrtype` and `fib daddr type` ask the local table alone, with no mark. The kernel also sends no ICMP error from an IPv4 address that is not there (13506). Both are open.
+
+| Attempt | Verdict |
+|---|---|
+| A route in the local table | Tried in a namespace. The kernel then answers ARP for the address, and resets what arrives, with the wire's numbers. A host whose filter has gone would take the address and end its clients' connections, so the gate would fail open |
+| That route, behind a rule that hides it | On paper. The local table's rule has priority 0, so ccr would have to delete and add the host's own. Any tool that removes foreign rules then bares the route |
+| Give the SYN the host's address | On paper. Rules that name the workload's address would no longer judge it |
+| Let SYNs skip the firewall again | That is bug 10104, which is worse |
+
+The manual gives the one line that ufw needs.
+
 ## The canary
 
 Safety needs no check, but an operator must learn why clients wait. Ten times a second each host sends a frame out through all filters and back in. Each filter counts it, and one that misses it is attached again. A host whose own filter keeps missing it is refused as a standby, and reported.

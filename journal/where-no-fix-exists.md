@@ -165,3 +165,18 @@ The argument left out containers, whose kernel does know. That was [bug 10602](b
 | Keep each word twice, and compare at each load | That is what error-correcting memory does, with no cost in time. The manual demands it |
 
 These were reasoned, and not built. The argument left out bytes that ccr itself holds and no guest computes with. Those now have checksums ([bug 10605](bugs/bug-10605-verify-passes-other-held-output.md)).
+
+## 13508: an urgent byte whose pointer was lost
+
+**The argument.** A sender keeps one urgent pointer, and what it resends points only at its last urgent byte. Take two clients that send `1090\n1090\n` while the primary's machine is dead. For one both nines are urgent, and for the other only the second. Their first segments differ, and reach nobody. What they resend is the same, and the right input differs. So no successor can be right for both.
+
+We ran those two against plain Linux, with a firewall rule that dropped everything for half a second. Each resent one segment, with the same bytes, flags and pointer. An ordinary socket read `1090\n100\n` from both. So a gateway has the same fault whenever packets are lost.
+
+| Attempt, on paper | Verdict |
+|---|---|
+| Recall the first segments | It is built, and makes a switchover right. A dead machine has none to give |
+| Have the standby keep them too | They go to the dead machine's MAC until the failure is noticed |
+| Deliver every urgent byte as input | The stream would no longer depend on losses, but be wrong each time for a program that expects Linux's. That was bug 10202 |
+| Reset a client that resends an urgent pointer after a takeover | It ends the connection of each client with a single urgent byte, which is now served rightly. And ordinary loss does the same with no takeover, where a resent segment looks like a first one |
+
+The manual now says so, and `tests/open_bugs` has its script.
