@@ -33,6 +33,9 @@ Each entry records one decision: the problem, the options with their measurement
 - [readiness](readiness.md): Readiness asks what a failover asks
 - [eviction](eviction.md): Evicting a standby for a workload that is down
 - [memory-account](memory-account.md): One account of a host's memory
+- [a-gate-that-fails-closed](a-gate-that-fails-closed.md): Inner numbers, a door for the firewall, and a test of the filters
+- [whose-segment](whose-segment.md): Tying segments and recalls to a connection
+- [windows-from-one-budget](windows-from-one-budget.md): Back-pressure at an address
 
 ## The speed of a reply
 
@@ -107,6 +110,10 @@ Each entry records one decision: the problem, the options with their measurement
 - [restore-speed](restore-speed.md): Restores and backups at the disk's rate
 - [shared-disks](shared-disks.md): Counting disks, not hosts, and what a host remembers of them
 - [where-no-fix-exists](where-no-fix-exists.md): Six arguments that a bug cannot be closed, and the attempts to refute them
+- [disks-own-word](disks-own-word.md): A host tells its own disks and rack
+- [datagrams-are-output](datagrams-are-output.md): Datagrams through crashes and changes of term
+- [archive-holes](archive-holes.md): An archive fills or names what it lacks
+- [claims-on-hosts](claims-on-hosts.md): Another site's claim, kept on each host's disk
 
 ## etcd
 
@@ -116,6 +123,9 @@ Each entry records one decision: the problem, the options with their measurement
 - [stray-etcd](stray-etcd.md): An etcd that answers, and is no use
 - [reading-events](reading-events.md): Reading one workload's events
 - [host-lists](host-lists.md): What a large fleet reads from etcd
+- [proof-of-the-secret](proof-of-the-secret.md): A record proves that its author had the secret
+- [claims-follow-the-record](claims-follow-the-record.md): Ports, addresses and drains follow the sealed record
+- [whose-port-it-is](whose-port-it-is.md): Each connection carries the port that was dialled
 
 ## Guests, clients and operators
 
@@ -147,6 +157,8 @@ Each entry records one decision: the problem, the options with their measurement
 - [spinning](spinning.md): Threads that spin
 - [publishing](publishing.md): Datagrams that wait for their release
 - [trimming](trimming.md): `cp --follow --trim`, and `cp` into a guest
+- [one-deadline](one-deadline.md): A request's deadline has no memory
+- [when-a-start-ends](when-a-start-ends.md): When a restart's new program has started
 
 ## Decisions that were replaced
 

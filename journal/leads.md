@@ -79,3 +79,11 @@ None of these has been shown to lose a reply or to give a wrong one. Each goes o
 - With `--tight`, `tests/record` restores no backup, since `create` refuses such a site.
 - The mutation `restart-a-crashing-guest-at-once` takes minutes to fail, since the simulator's observer goes through all terms for each note.
 - Bug 1268, and the race at the end of bug 1261, have no test.
+
+## Since 0.6.0
+
+- `ccr-sim --address` fails seeds 914 and 1945 with "promise 3". In both an upgrade's swap is undecided while etcd is in trouble, and the frozen old primary's `Primary::status` is not `holding`. No output leaves. A real host overrides that state, which the simulator cannot see.
+- A new cluster's first `create` called three running hosts absent once more, on crowded cores. It asks each host once, for 3 s.
+- The matcher can lose reports other than fills when its history wraps. It says so in a News. Keeping them as it keeps fills has not been tried.
+- After an outage, a close can still be overtaken if several clients of an address each have over 256 KiB waiting, or one has over 8 MiB at a gateway.
+- If all witnesses are replaced at once, and the primary's host restarts before an archiver has read the entries before their logs, the archive gets a named gap.
