@@ -287,7 +287,9 @@ void store_all(Random& random, bool overflow) {
   }
 #ifdef TORTURE_FORGETS_A_LINE
   uint8_t* forgotten = arena + sizeof arena - 1;
-  ccr::guest::remember_line(reinterpret_cast<uintptr_t>(forgotten));
+  const auto line = reinterpret_cast<uintptr_t>(forgotten) & -ccr::kLineSize;
+  // An instrumented store to the table would crash.
+  asm volatile("mov %1, (%0)" : : "r"(&ccr::guest::tag_of(line)), "r"(-line) : "memory");
   ++*static_cast<volatile uint8_t*>(forgotten);
 #endif
 }
