@@ -14,6 +14,6 @@ A claim is now only a lock between two commands. Whoever meets another's asks fo
 
 That leaves claims that are missing. A record that is put back brings its own, but a host of 0.6.0 puts back none, and after a restore nobody may have put it back yet. So a command that takes a port or address also compares with every record in etcd, and every later one that a notary holds. It does so once, in the survey that `create` already made.
 
-**A wrong guess.** We first kept the early claim for `set --address`, whose swap is the primary's and comes seconds later. But such a claim is void by the new rule, so it protects nothing. The primary's swap now takes it. If another workload has got there first, the change gives up at its timeout.
+**A wrong guess.** We first kept the early claim for `set --address`, whose swap is the primary's and comes seconds later. But such a claim is void by the new rule, so it protects nothing. The primary's swap now takes it. If another workload has got there first, the change gives up at once.
 
-**What is left.** While a primary runs 0.6.0, its swap takes no claim, and the command writes it afterwards. Two commands that want one address in those seconds are told apart only by the primary's ARP probe.
+**A second one.** The swap of a primary that runs 0.6.0 takes no claim, and we trusted its ARP probe to tell two commands apart. It did not (bug 13607). So the early claim is back, under a lease: it counts while its command lives, and cannot be left behind. Refusing `set --address` on such a primary would have been simpler, but would break the command during an upgrade.

@@ -19,6 +19,8 @@ A record of a later generation is never replaced. It may be a real forced recove
 
 Three other paths took a record from etcd on trust: a notary's upkeep signed a later generation, force took its settings from the newest record that anybody had, and its fence passed over records that one with a much higher version seemed to outdate. Each now ignores a record that has no proof and that no host holds.
 
+**A wrong guess.** We thought that a sealed record needed no proof, since its notaries hold it. But force is for the day when they are gone (bug 13603). So a record without one gets a new one, by the primary's swap. Writing the same record again from any copy would save that swap, but would leave the others with a stale revision, and a host with a retired secret would undo it at each poll. Only a workload with no running primary is renewed that way, by a notary that a quorum has just answered.
+
 **Costs.** An HMAC for each record read or written. One more round trip to finish a swap of 0.6.0, and 500 ms if its author died before it reached any notary.
 
 **What is left.** A host or command of 0.6.0 still finishes any swap, so the hole closes when the last of those has gone. Listings of hosts, drains and the notes of files have no proof. Whoever forges those can move copies, and misstate racks and disks.

@@ -3,6 +3,7 @@
 #include "cli/claims.h"
 #include "cli/survey.h"
 #include "cli/upgrade.h"
+#include "directory/claims.h"
 
 namespace ccr::cli {
 namespace {
@@ -40,11 +41,14 @@ Result<> check_address_change(const Cluster& cluster, const protocol::Record& re
   return {};
 }
 
-// The primary claims the address with its swap.
+// The primary claims the address with its swap, but not if it runs 0.6.0.
 Result<> change_address(const Cluster& cluster, const protocol::Spec& running, const std::string& address) {
+  const protocol::Spec wanted = with_address(running, address);
+  directory::Reservation reservation(*cluster.directory);
+  if (wanted.claims() != running.claims()) CCR_TRY(reservation.take(wanted));
   Result<> changed;
   if (running.address != address)
-    changed = upgrade_workload(cluster, running, {with_address(running, address)}, {.address = address});
+    changed = upgrade_workload(cluster, running, {wanted}, {.address = address});
   tidy_claims(cluster, running);
   return changed;
 }

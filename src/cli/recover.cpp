@@ -110,9 +110,26 @@ Result<> write_record(const Cluster& cluster, const Case& found, Recovery plan) 
   return {};
 }
 
-void warn_of_force(const Plan& plan) {
+// Such a record may be forged, or the true one from before a change of the secret (N8).
+void warn_of_unproven_settings(const Evidence& evidence, const protocol::Spec& taken) {
+  if (!evidence.stored || evidence.credible_records().size() == evidence.all_records().size()) return;
+  const protocol::Spec& listed = evidence.stored->spec;
+  std::set<std::string> fields;
+  for (const nlohmann::json& change : nlohmann::json::diff(listed, taken)) {
+    const std::string path = change.at("path");
+    fields.insert(path.substr(1, path.find('/', 1) - 1));
+  }
+  if (fields.empty()) return;
+  note(
+      fmt::format("warning: etcd's record of {} has no proof of the present secret, and no host that answers "
+                  "holds it. So force takes older settings, with {}, which differ in: {}",
+                  taken.name, describe_ports(taken), fmt::join(fields, ", ")));
+}
+
+void warn_of_force(const Evidence& evidence, const Plan& plan) {
   const protocol::Spec& spec = plan.recovery.record.spec;
   warn_of_repeated_ids(spec);
+  warn_of_unproven_settings(evidence, spec);
   if (plan.fence.stand_ins().empty()) return;
   note(
       fmt::format("warning: force relies on {}, which may be empty hosts in others' places. Those others "
@@ -291,7 +308,7 @@ class RecoverCommand : public ClusterCommand {
     const directory::Outlook outlook{generation_of(plan.parent), plan.kind != Recovery::Kind::kForced,
                                      plan.reach};
     CCR_TRY(hold_to_earlier_plans(cluster, found.spec.id, outlook, describe(plan)));
-    if (plan.kind == Recovery::Kind::kForced) warn_of_force(*planned);
+    if (plan.kind == Recovery::Kind::kForced) warn_of_force(found.evidence, *planned);
     if (!dry_run_) {
       for (const Case* rival : beaten) CCR_TRY(cluster.directory->set_aside(rival->spec));
       CCR_TRY(clear_claims(cluster, plan.record.spec));

@@ -1,8 +1,12 @@
 // The keys by which only one workload gets a port or an address. A claim is written with the record that
 // needs it, and counts only while its owner's sealed record has it, or a swap to that is unsettled. So one
-// that is left behind harms nobody: whoever meets it drops it. The calls block.
+// that is left behind harms nobody: whoever meets it drops it. One under a lease is a running
+// command's, and counts too. The calls block.
 #pragma once
 
+#include <thread>
+
+#include "base/hash.h"
 #include "directory/directory.h"
 
 namespace ccr::directory {
@@ -12,6 +16,22 @@ struct Claim {
   protocol::Spec owner;  // only its name and id
   std::string key;
   int64_t revision = 0;
+  bool is_leased = false;
+};
+
+// Claims for a swap that another process is to make. They end with this, or soon after its process, unless
+// that swap or tidy_claims has made them last.
+class Reservation {
+ public:
+  explicit Reservation(Directory& directory) : directory_(directory) {}
+  ~Reservation();
+
+  Result<> take(const protocol::Spec& spec);  // once; fails if another workload has any
+
+ private:
+  Directory& directory_;
+  const int64_t lease_ = static_cast<int64_t>(random_id() >> 1 | 1);
+  std::jthread renewer_;
 };
 
 // Those that `spec` needs, and that name another workload.

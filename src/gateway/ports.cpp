@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 namespace ccr::gateway {
 namespace {
 
@@ -15,6 +17,10 @@ constexpr uint64_t kShortRoundBytes = 16 * kMiB;
 
 bool should_serve(const protocol::Record& record) {
   return record.primary.id != 0 && record.halted.empty() && !record.is_suspended();
+}
+
+bool has_port(const protocol::Spec& spec, uint16_t number) {
+  return !spec.has_address() && spec.mapping_of(number).port != 0;
 }
 
 }  // namespace
@@ -90,14 +96,50 @@ void Ports::open(Port& port) {
   }
 }
 
+// Its record's, and those of the sealed one, by which its primary may still go. But a workload that misses
+// its primary may be one that was deleted, and that a restored etcd lists again. It yields to one that is
+// served.
+protocol::Spec Ports::ports_to_serve(const Port& port, Time now) const {
+  const auto any_other = [&](const auto& condition) {
+    return std::ranges::any_of(ports_ | std::views::values,
+                               [&](const Port& other) { return &other != &port && condition(other); });
+  };
+  protocol::Spec spec = port.record().spec;
+  std::vector<PortMapping> mappings;
+  for (const uint16_t number : spec.ports()) mappings.push_back(spec.mapping_of(number));
+  const size_t own = mappings.size();
+  if (port.counters->misses_primary(now)) {
+    std::erase_if(mappings, [&](const PortMapping& mapping) {
+      return any_other([&](const Port& other) {
+        return other.sealed && has_port(other.sealed->spec, mapping.port) &&
+               has_port(other.record().spec, mapping.port) && !other.counters->misses_primary(now);
+      });
+    });
+  } else if (port.sealed && should_serve(port.record())) {
+    for (const uint16_t number : port.sealed->spec.ports()) {
+      const auto wants_it = [&](const Port& one) { return has_port(one.record().spec, number); };
+      if (has_port(port.sealed->spec, number) && !wants_it(port) && !any_other(wants_it))
+        mappings.push_back(port.sealed->spec.mapping_of(number));
+    }
+  }
+  if (mappings.size() == own) return spec;
+  spec.port = mappings.empty() ? 0 : mappings.front().port;
+  spec.port_map = std::move(mappings);
+  return spec;
+}
+
 // After `ccr set --port`. A port that is given up closes even if another cannot open, since it may soon be
 // another workload's.
 void Ports::follow_record(Port& port) {
-  const protocol::Spec& spec = port.record().spec;
+  const protocol::Spec spec = ports_to_serve(port, Clock::now());
   std::map<uint16_t, uint16_t> open;
   std::vector<Fd> added;
   std::string failure;
+  for (const uint16_t number : port.record().spec.ports()) {
+    if (!has_port(spec, number)) failure = fmt::format("port {} belongs to another workload", number);
+  }
   for (const auto& [number, inner] : spec.mappings()) {
+    if (number == 0) continue;  // it has yielded all
     if (!port.open.contains(number)) {
       Result<Fd> listener = net::resolve({bind_, number}).and_then(net::listen_on);
       if (!listener) {
@@ -106,7 +148,7 @@ void Ports::follow_record(Port& port) {
       }
       added.push_back(std::move(*listener));
     }
-    open[number] = inner;
+    open[number] = inner != 0 ? inner : number;
   }
   if (std::exchange(port.failure, failure) != failure && !failure.empty())
     spdlog::warn("{}: {}; will keep trying", spec.name, failure);

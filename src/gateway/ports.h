@@ -2,7 +2,7 @@
 //
 // etcd may go back or be out of reach, so ports follow its record only while that is later than the last
 // sealed one that a copy has sent. Such a record may never be sealed, but the primary admits clients only by
-// its own.
+// its own. So the sealed record's ports stay open beside it, until the primary has learnt of the change.
 #pragma once
 
 #include <map>
@@ -53,6 +53,7 @@ class Ports {
   void take_sealed_records();
   void open(Port& port);
   void follow_record(Port& port);
+  protocol::Spec ports_to_serve(const Port& port, Time now) const;
   Result<> listen(Port& port, const net::Address& address);
   Result<uint64_t> store_round(const EstateFiles& files, const std::function<Result<>()>& on_progress);
   void publish_counters();

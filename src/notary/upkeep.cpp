@@ -20,6 +20,11 @@ bool may_have_failed(const protocol::NotaryEntry& entry) {
   return !entry.is_sealed && entry.record->primary.id == 0;
 }
 
+// No primary's swap will renew its proof (N8).
+bool is_at_rest(const protocol::Record& record) {
+  return record.primary.id == 0 || !record.halted.empty() || record.is_suspended();
+}
+
 }  // namespace
 
 void Upkeep::step(Time now) {
@@ -69,6 +74,11 @@ Result<> Upkeep::compare(protocol::WorkloadId workload, const protocol::NotaryEn
     const bool is_sealed = sealed && sealed->state == Lookup::State::kFound && sealed->record.has_notaries();
     if (is_sealed || !stored.lacks_proof)
       service_.tell(protocol::SignRequest{is_sealed ? sealed->record : stored.record, is_sealed});
+  } else if (stored.lacks_proof && stored.record == *held && is_at_rest(*held)) {
+    // A quorum's word also shows that this host's secret is the one in use.
+    const Result<Lookup> sealed = client_.seal(stored);
+    if (sealed && sealed->is_latest && sealed->lacks_proof)
+      CCR_TRY(directory_.put_over_unproven(sealed->record, sealed->revision));
   }
   return {};
 }

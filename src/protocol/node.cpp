@@ -216,6 +216,8 @@ void Node::on_lookup(const Result<Lookup>& lookup, Time now) {
     keeper_.on_lookup(fail("it must keep the record that says so"), now);
     return discard("a forced recovery went on without it");
   }
+  // Another workload has the address or port that the swap needs, so it is of no use to try again.
+  if (!lookup && lookup.error().code == EEXIST && succession_) succession_->give_up(lookup.error().message);
   const Record before = record();
   keeper_.on_lookup(lookup, now);
   if (keeper_.deleted()) return discard("the workload was deleted");

@@ -3,6 +3,7 @@
 
 #include "directory/etcd.h"
 #include "directory/hosts_listed.h"
+#include "directory/keys.h"
 #include "directory/own_drain.h"
 #include "tests/directory/records.h"
 #include "tests/directory/test_etcd.h"
@@ -38,8 +39,12 @@ TEST_F(RestoredEtcd, BringsBackNoDrainAndLosesNone) {
     return directory::OwnDrain(store, name, etcd.folder.path / name);
   };
   must(store.set_draining("undone", true));
+  must(store.set_draining("down", false));
+  EXPECT_FALSE(must(daemon("down").read()));
+  for (const char* name : {"down", "diskless"}) must(store.set_draining(name, true));
   const Path backup = etcd.back_up();
   must(store.set_draining("undone", false));
+  EXPECT_FALSE(must(daemon("undone").read()));
   for (const char* name : {"drained", "released"}) {
     must(store.set_draining(name, true));
     EXPECT_TRUE(must(daemon(name).read()));
@@ -48,10 +53,22 @@ TEST_F(RestoredEtcd, BringsBackNoDrainAndLosesNone) {
   etcd.restore(backup);
   ASSERT_TRUE(look_afresh().predates_restore());
   must(store.set_draining("released", false));
-  for (const std::string name : {"undone", "drained", "released"}) {
-    EXPECT_EQ(must(daemon(name).read()), name == "drained") << name;
-    EXPECT_EQ(must(store.is_draining(name)), name == "drained") << name;
+  for (const std::string name : {"undone", "drained", "released", "down", "diskless"}) {
+    const bool is_drained = name != "undone" && name != "released";
+    EXPECT_EQ(must(daemon(name).read()), is_drained) << name;
+    EXPECT_EQ(must(store.is_draining(name)), is_drained) << name;
   }
+}
+
+TEST_F(RestoredEtcd, LetsTheLastReleaseUndoALaterDrain) {
+  etcd.restore(etcd.back_up());
+  ASSERT_TRUE(look_afresh().predates_restore());
+  const std::string key = std::string(directory::keys::kDraining) + "host";
+  directory::OwnDrain daemon(*etcd.directory, "host", {});
+  must(etcd.directory->etcd().commit({.then = {directory::txn::put(key, directory::encode_value(true))}}));
+  EXPECT_TRUE(must(daemon.read()));
+  must(etcd.directory->etcd().commit({.then = {directory::txn::erase(key)}}));
+  EXPECT_FALSE(must(daemon.read()));
 }
 
 TEST_F(RestoredEtcd, IsToldFromARestartByAProcessThatRemembersNothing) {

@@ -91,6 +91,39 @@ TEST_F(PortsTest, PortsFollowTheSealedRecordWhenEtcdIsBehindOrGoesBack) {
   EXPECT_EQ(open_ports(), wanted);
 }
 
+TEST_F(PortsTest, TheOldPortStaysOpenUntilThePrimaryKnowsOfTheNewOne) {
+  const ReservedPort next;
+  const uint16_t old_port = port.address().port, new_port = next.address().port;
+  after({.changed = {record(7)}});
+  ASSERT_TRUE(echoes(connect_plainly(port.address())));
+  protocol::Record moved = record(7);
+  ++moved.version;
+  moved.spec.port = new_port;
+  ports.apply({.changed = {moved}});
+  using Open = std::map<uint16_t, uint16_t>;
+  ASSERT_EQ(after({}).ports, (Open{{old_port, old_port}, {new_port, new_port}}));
+  EXPECT_TRUE(echoes(connect_plainly(port.address())));
+  primary.set_record(moved);
+  wait_until([&] { return after({}).ports == Open{{new_port, new_port}}; });
+}
+
+TEST_F(PortsTest, AWorkloadWithoutAPrimaryYieldsItsPortToOneWhoseSealedRecordHasIt) {
+  const ReservedPort former;
+  protocol::Record deleted = record(7), live = record(8);
+  deleted.primary.address = "127.0.0.1:1";
+  primary.set_record(live);
+  live.version = 0;
+  live.spec.port = former.address().port;
+  ports.apply({.changed = {deleted, live}});
+  wait_until([&] { return !after({}).ports.contains(live.spec.port); });
+  std::const_pointer_cast<WorkloadCounters>(metrics.workloads().at(0))->connected_at = Clock::now() - 4s;
+  wait_until([&] {
+    const std::vector<directory::PortFailure> failures = after({}).failures;
+    return std::ranges::count(failures, 8, &directory::PortFailure::workload) == 0;
+  });
+  EXPECT_TRUE(echoes(connect_plainly(port.address())));
+}
+
 TEST_F(PortsTest, AProxysClientIsResetIfItsPortClosesBeforeItsHeader) {
   surroundings.proxies.networks = {Network::parse("127.0.0.0/8").value()};
   const ReservedPort admin;

@@ -36,7 +36,10 @@ class ToyPrimary {
   }
 
   void set_record(const protocol::Record& record) {
-    change([&](State&) { record_ = record; });
+    change([&](State&) {
+      record_ = record;
+      if (gateway_ != 0) send(protocol::Roster{record_});
+    });
   }
 
   struct State {

@@ -157,6 +157,20 @@ TEST_F(NotaryClient, ARecordWithoutAProofIsFinishedIfOneNotaryHoldsItAndPutBackI
   EXPECT_EQ(must(newcomer().lookup(book_.spec)).record, second);
 }
 
+TEST_F(NotaryClient, ANotaryRenewsTheProofOfAHaltedRecord) {
+  Record halted = book_;
+  halted.halted = "by hand";
+  const Lookup first = must(client_.create(halted));
+  must(etcd_.directory->put_over_unproven(first.record, first.revision));
+  ASSERT_TRUE(must(directory_->lookup("book", 1)).lacks_proof);
+  notary::Service& service = hosts_.at("a").service;
+  ASSERT_TRUE(eventually([&] { return service.entries().contains(1); }));
+  notary::Upkeep(service, *directory_, client_).step(Clock::now());
+  const Lookup renewed = must(directory_->lookup("book", 1));
+  EXPECT_FALSE(renewed.lacks_proof);
+  EXPECT_EQ(renewed.record, first.record);
+}
+
 TEST_F(NotaryClient, ClaimsAreWrittenWithTheRecordAndCountOnlyWhileItHasThem) {
   const auto with_port = [](const Lookup& parent, uint16_t port) {
     Record next = protocol::descended_from(parent.record, parent.record);
@@ -184,6 +198,25 @@ TEST_F(NotaryClient, ClaimsAreWrittenWithTheRecordAndCountOnlyWhileItHasThem) {
   const Lookup last = must(client_.lookup(book_.spec));
   must(directory_->remove(must(client_.swap(last, with_port(last, 9004))).record.spec));
   EXPECT_TRUE(is_free(9001) && is_free(9004) && !is_free(9002));
+}
+
+TEST_F(NotaryClient, AReservationCountsUntilItEndsAndLastsOnceTheRecordHasIt) {
+  const Lookup first = must(client_.create(book_));
+  Record next = protocol::descended_from(first.record, first.record);
+  next.spec.port = 9001;
+  const protocol::Spec rival{.id = 3, .name = "rival", .port = 9001};
+  for (const bool is_swapped : {false, true}) {
+    {
+      directory::Reservation reservation(*directory_);
+      must(reservation.take(next.spec));
+      must(drop_if_void(*directory_, must(claims_in_the_way(*directory_, rival)).at(0),
+                        must(client_.lookup(book_.spec))));
+      EXPECT_FALSE(directory::Reservation(*directory_).take(rival));
+      if (is_swapped) must(client_.seal(directory_->swap(next, first.revision)));  // claims nothing, as 0.6.0
+      must(tidy_claims(*directory_, book_.spec, must(client_.lookup(book_.spec))));
+    }
+    EXPECT_EQ(directory_->check_unclaimed(rival).has_value(), !is_swapped);
+  }
 }
 
 TEST_F(NotaryClient, ADeletionOutlastsAnOlderEtcd) {

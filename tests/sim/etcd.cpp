@@ -33,6 +33,10 @@ void Etcd::lookup(Process& client, Reply reply) {
 }
 
 void Etcd::swap(Process& client, const Record& record, int64_t expected_revision, Reply reply) {
+  if (has_rival_claim && record.successions > state_.record.successions) {
+    ++refused_swaps;
+    return client.post(1ms, [reply] { reply(tl::unexpected(Error{"the address is taken", EEXIST})); });
+  }
   const bool could_not_know =
       machine.reaches(client.machine()) || world_.now() - last_answered_[&client] < kTimeToKnow;
   const auto compare_and_swap = [this, &client, record, expected_revision, could_not_know] {

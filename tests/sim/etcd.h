@@ -28,10 +28,12 @@ class Etcd {
   bool is_lost() const { return state_.state == Lookup::State::kMissing; }
 
   Machine machine;
-  int unheard_swaps = 0;  // that applied, and whose makers went deaf too late to know of it
-  Duration slowness{};    // of every answer
-  int troubles = 0;       // while not 0, half of all requests time out
-  Duration swap_delay{};  // added to the way back of a swap's answer
+  int unheard_swaps = 0;         // that applied, and whose makers went deaf too late to know of it
+  Duration slowness{};           // of every answer
+  int troubles = 0;              // while not 0, half of all requests time out
+  bool has_rival_claim = false;  // to the address that a succession needs
+  int refused_swaps = 0;         // for that
+  Duration swap_delay{};         // added to the way back of a swap's answer
 
  private:
   void request(Process& client, const Action& effect, Reply reply);

@@ -65,6 +65,16 @@ TEST_P(Upgrade, InPlaceWaitsUntilEveryHeirHoldsItsLastEntry) {
   expect_back_unaided();
 }
 
+TEST_P(Upgrade, EndsAtOnceIfAnotherWorkloadHasItsAddress) {
+  cluster.etcd.has_rival_claim = true;
+  begin();
+  world.run_for(3s);
+  EXPECT_FALSE(is_upgraded());
+  EXPECT_LE(cluster.etcd.refused_swaps, 1);
+  expect_back_unaided();
+  EXPECT_LT(cluster.longest_wait, 1s);
+}
+
 TEST_P(Upgrade, ThatItsCommandHasBarredNeverLands) {
   begin();
   Record barred = descended_from(record(), record());

@@ -113,6 +113,9 @@ void RecordKeeper::on_lookup(const Result<Lookup>& lookup, Time now) {
   set_fault("");
   read_at_ = asked_at;
   adopt(*lookup, now);
+  // A proof ends with its secret, and only a swap gives a new one. Without it, force could not tell this
+  // record from a forged rival once its holders are lost (N8).
+  suspects_rival_ |= lookup->lacks_proof;
   if (!may_predate_news || rank_of(*hearsay_) <= rank_of(record_)) hearsay_.reset();
 }
 

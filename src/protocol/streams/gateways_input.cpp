@@ -47,6 +47,7 @@ bool Gateways::feed_arrival(GatewayId id, Gateway& gateway, const Event& open) {
   if (arrival.mapping.port == 0) {
     if (!feed(id, gateway, {EventKind::kAbort, open.connection, {}}, open.encoded_size())) return false;
     turned_away_.emplace(id, open.connection & kLocalConnectionMask);
+    context_.keeper.refresh();  // the gateway may have seen a later record
     return true;
   }
   Bytes data;

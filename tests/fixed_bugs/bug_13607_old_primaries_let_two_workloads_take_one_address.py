@@ -1,6 +1,6 @@
 """C41, D8, N9: of two commands that want one address, one fails. 0.6.0's own commands see to that.
 
-The hosts still run 0.6.0, which CCR_PREVIOUS_BIN has. Two workloads are given the same address at once.
+The hosts still run 0.6.0, which CCR_0_6_BIN has. Two workloads are given the same address at once.
 Trigger: by this release's commands. The control uses those of 0.6.0."""
 import os
 from concurrent.futures import ThreadPoolExecutor
@@ -16,7 +16,7 @@ WANTED = "10.98.9.9"
 
 
 def scenario(lab, trigger):
-    rack_lib.BIN = Path(os.environ["CCR_PREVIOUS_BIN"]).resolve()
+    rack_lib.BIN = Path(os.environ["CCR_0_6_BIN"]).resolve()
     if not trigger:
         harness.BIN = rack_lib.BIN
     racks = Racks(lab, "a1 a2 a3 a4 a5")

@@ -1,7 +1,7 @@
 """C26, C27: `drain --undo` ends a drain, also if the command is of 0.6.0 and the daemon is newer.
 
 A gateway and a host of 0.6.0 are drained, upgraded and undrained, with 0.6.0's commands. Trigger: this
-cluster's etcd was restored from a backup at some time before. Needs 0.6.0 in CCR_PREVIOUS_BIN."""
+cluster's etcd was restored from a backup at some time before. Needs 0.6.0 in CCR_0_6_BIN."""
 import os
 import time
 
@@ -10,7 +10,7 @@ from release_lib import ETCD, as_old, back_up_etcd, install, restore_etcd
 
 
 def scenario(lab, trigger):
-    os.environ["CCR_OLD_BIN"] = os.environ["CCR_PREVIOUS_BIN"]
+    os.environ["CCR_OLD_BIN"] = os.environ["CCR_0_6_BIN"]
     as_old(lab.up, 5)
     as_old(lab.create, memory="64MiB", on=())
     back_up_etcd(lab)
