@@ -14,25 +14,27 @@ No call says "I have loaded", so any rule is a guess. These were weighed:
 | Demand that it reads every file that the old one wrote | Nobody reads a log, so nearly every restart would need force, which then says nothing |
 | **Go by its threads and by its reads together** | Chosen |
 
-The layer knows which files the old program left, and which of those the new one has read. While a thread runs or sleeps, the start goes on, until for some time the program has neither got further in such a file, nor taken memory while a thread computes. Memory counts only for 20 s after the last such read (bug 13404):
+The layer knows which files the old program left, and which of those the new one has read. While a thread runs or sleeps, the start goes on, until for some time the program has neither got further in such a file, nor taken memory for anything but files. Memory counts only for 20 s after the last such read (bug 13404):
 
 | It has read | A thread computes, or it has yet to listen as the old one did | Threads only sleep or spin |
 |---|---|---|
 | None of them | 10 s, then a doubt | 3 s, then a doubt |
 | Some | 10 s, then a doubt | 1 s |
-| All | 3 s, then a doubt if it has yet to listen | 0.1 s |
+| All | 3 s, then a doubt | 0.1 s |
 
 A sleep that would end after the limit is not waited for. No alarm rings while a peer is awaited (bug 13405). A wait for a peer cannot be waited out, and is a doubt in the same cases. So is a dial that blocks its thread, unless all files are read and another thread awaits clients.
 The first version cleared any program that had read all its files. A model tester beat that with one that reads its journal into a buffer, and dials before it replays that (bug 13315).
 A long load is followed for as long as it gets on, within `--timeout`, and a server whose threads all wait properly pauses no longer than before.
 
-A spinner counts as a sleeper, and not as a thread that has waited. The scheduler's guess of a spin is weaker during a start, since no tracker counts written pages yet.
+The second version still passed what it could not see, and a model tester beat it three times (bugs 13701, 13705 and 13708). Now a thread that runs counts as loading, unless it keeps showing a wait: a `pause`, the same registers again, yields or empty polls. To give up on any other is a doubt, whatever has been read.
+To watch the clock shows no wait, since no tracker counts written pages during a start. The quiet time runs from the last 16 slices of work, so one wrong sample ends nothing. Any timed wait is a sleep, but for an event loop's once something is read.
+To doubt every sleeper and spinner too would leave no guess. But memcached and `examples/desk.cpp` would then always need force, which also waives every other doubt.
 
 ## Costs
 
-`examples/desk.cpp` spins, and never reads its journal, so its restart pauses a second longer. A server that reads none of its files and has a sleeping thread now needs `--force`, which is right, since its restart keeps nothing.
+A server that always computes, or spins on the clock alone, needs `--force`. `examples/desk.cpp` spins, and never reads its journal, so its restart pauses a second longer. A server that reads none of its files and has a sleeping thread now needs `--force`, which is right, since its restart keeps nothing.
 
 ## What is left
 
-- A server that listens, has read one of its files, and goes on loading only after a sleep of over a second, a peer's answer to its event loop, or a client's request. From outside it equals one that has loaded all that it needs.
+- A server that listens, has read one of its files, and goes on loading only after a sleep or spin that outlasts the table's time, a timer of its event loop, a peer's answer to that loop, or a client's request. A load that yields or polls for each record, and neither reads nor takes memory, passes for a spin. From outside it equals one that has loaded all that it needs.
 - A host of 0.6.0 does not know the new doubts, though it sees each failure within the longer start. A program that 0.6.0 linked starts as it did.

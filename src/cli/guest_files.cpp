@@ -6,6 +6,7 @@
 #include "channel/file_request.h"
 #include "cli/followed_copy.h"
 #include "cli/terminal.h"
+#include "directory/files_notes.h"
 
 namespace ccr::cli {
 namespace {
@@ -122,6 +123,10 @@ Result<> follow_guest_file(const Cluster& cluster, const protocol::Record& recor
 
 Result<> put_guest_file(const Cluster& cluster, const protocol::Record& record, const std::string& path,
                         ByteView contents, bool is_forced) {
+  // It may replace one that `apply` has given. Only a program with a `main` takes any.
+  const directory::FormerNote former = record.spec.streams == protocol::StreamKind::kPaced
+                                           ? CCR_TRY(mark_files_unknown(*cluster.directory, record.spec))
+                                           : directory::FormerNote{};
   FileLink link(cluster, record, path);
   FileRequest request{.kind = is_forced ? FileRequest::Kind::kPutByForce : FileRequest::Kind::kPut,
                       .sender = random_id(),
@@ -133,7 +138,10 @@ Result<> put_guest_file(const Cluster& cluster, const protocol::Record& record, 
         link.ask(request, piece, request.offset == 0 ? kFirstAnswerLimit : kUploadLimit);
     if (!answer && link.is_unanswered() && piece.size() == rest.size())
       return fail("{}; it may be written all the same, now or later", answer.error().message);
-    if (!answer) return tl::unexpected(answer.error());
+    if (!answer) {
+      std::ignore = put_back(*cluster.directory, record.spec.id, former);  // or they count as changed
+      return tl::unexpected(answer.error());
+    }
     request.offset += piece.size();
   } while (request.offset < contents.size());
   return {};

@@ -11,7 +11,6 @@
 #include "cli/guest_files.h"
 #include "cli/terminal.h"
 #include "cli/upgrade.h"
-#include "directory/files_notes.h"
 
 namespace ccr::cli {
 namespace {
@@ -130,10 +129,6 @@ class CopyCommand : public ClusterCommand {
   Result<> copy_in(const Cluster& cluster, const protocol::Record& record) {
     const Bytes contents = CCR_TRY(read_file(source_, control::kMaxProgramSize));
     if (path_ == "." || path_.ends_with('/')) path_ = path_ / Path(source_).filename();
-    // It may replace one that `apply` has given.
-    const protocol::Spec& spec = record.spec;
-    if (!CCR_TRY(read_files_hash(*cluster.directory, spec)).empty())
-      CCR_TRY(write_files_note(*cluster.directory, {spec.id, spec.conversion, directory::kUnknownFiles}));
     if (const Result<> put = put_guest_file(cluster, record, path_, contents, is_forced_); !put)
       return fail("cannot write {} of {}: {}", path_, name_, put.error().message);
     cluster.log_event(name_,

@@ -1,5 +1,7 @@
 #include "cli/start_bundle.h"
 
+#include <sys/stat.h>
+
 #include <set>
 
 #include "base/hash.h"
@@ -203,8 +205,13 @@ std::string hash_users_inputs(ByteView bundle) {
   const auto add = [&](std::string_view name, ByteView contents) {
     channel::add_to_bundle(digests, name, as_bytes(sha256_hex(contents)));
   };
+  // A guest heeds only the owner's bits, and can always read. The others vary with an operator's umask.
+  const auto add_mode = [&](std::string_view name, ByteView mode) {
+    if ((Reader(mode).fixed<uint16_t>() & S_IWUSR) == 0) add(channel::kModesEntry, as_bytes(name));
+  };
   channel::visit_bundle(bundle, [&](std::string_view name, ByteView contents) {
     if (!channel::is_setting(name)) add(name, contents);
+    if (name == channel::kModesEntry) channel::visit_bundle(contents, add_mode);
     if (name != channel::kEnvironmentEntry) return;
     channel::visit_bundle(contents, [&](std::string_view, ByteView variable) {
       if (!variable.empty()) add(name, variable);

@@ -27,6 +27,25 @@ Result<> replace_hash(Directory& directory, FilesNote note, const std::string& h
   return {};
 }
 
+// It writes even over an unknown one, so that no other command puts its own back.
+Result<FormerNote> mark_files_unknown(Directory& directory, const protocol::Spec& spec) {
+  const std::string key = keys::files(spec.id);
+  const Range found = CCR_TRY(directory.etcd().read({txn::get(key)})).ranges[0];
+  if (files_hash_in(decode_readable<FilesNote>(found), spec).empty()) return FormerNote{};
+  const Json mark = txn::put(key, encode_value(FilesNote{spec.id, spec.conversion, kUnknownFiles}));
+  const TxnResult marked = CCR_TRY(directory.etcd().commit(
+      {.when = {txn::revision_is(key, found.revision())}, .then = {mark}, .otherwise = {mark}}));
+  return FormerNote{found.first()->value, marked.succeeded ? marked.revision : 0};
+}
+
+Result<> put_back(Directory& directory, protocol::WorkloadId workload, const FormerNote& former) {
+  if (former.replaced_at == 0) return {};
+  const std::string key = keys::files(workload);
+  CCR_TRY(directory.etcd().commit(
+      {.when = {txn::revision_is(key, former.replaced_at)}, .then = {txn::put(key, former.value)}}));
+  return {};
+}
+
 Result<std::string> read_files_hash(Directory& directory, const protocol::Spec& spec) {
   const auto found = CCR_TRY(directory.etcd().read({txn::get(keys::files(spec.id))})).ranges[0];
   return files_hash_in(decode_readable<FilesNote>(found), spec);

@@ -17,6 +17,16 @@ Result<> write_files_note(Directory& directory, const FilesNote& note);
 Result<> add_files_note(Directory& directory, const FilesNote& note);  // unless the workload has one
 Result<> replace_hash(Directory& directory, FilesNote note,
                       const std::string& hash);  // unless it has changed
+
+// What a command that may change the files has replaced, and puts back if it has surely changed none.
+struct FormerNote {
+  std::string value;
+  int64_t replaced_at = 0;  // a revision, or 0 if there is nothing to put back
+};
+Result<FormerNote> mark_files_unknown(Directory& directory, const protocol::Spec& spec);  // if it has any
+Result<> put_back(Directory& directory, protocol::WorkloadId workload,
+                  const FormerNote& former);  // unless another has written since
+
 Result<std::vector<FilesNote>> read_files_notes(Directory& directory);
 Result<std::string> read_files_hash(Directory& directory, const protocol::Spec& spec);
 

@@ -154,6 +154,13 @@ ALIKE = {
         program "$USER" -lfees""",
         "2",
     ),
+    "retired-name": (
+        """echo 'V1 { global: fee; old_fee; local: *; };' >map; eval $FEES
+        echo 'int fee() { return 1; } asm(".symver fee, old_fee@V1");' >shared.c
+        $CC -shared -fPIC shared.c -Wl,--version-script=map -o libfees.so; touch libfees.a
+        program "$USER" -lfees""",
+        "1",
+    ),
     "script": (
         """eval $FEES; mv libfees.so libfees.so.1; echo "INPUT(libfees.so.1)" >libfees.so
         program "$USER" -lfees""",

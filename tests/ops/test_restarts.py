@@ -120,6 +120,11 @@ def test_a_restart_awaits_a_load_that_comes_late(scope, cluster, binaries):
     for case, words in [
         ("load_in_another_thread", "exit(3)"),
         ("load_after_a_sleep", "exit(3)"),
+        ("load_after_a_timed_wait", "exit(3)"),
+        ("replay_by_the_clock", "exit(3)"),
+        ("replay_between_naps", "exit(3)"),
+        ("replay_for_good", "may still be loading"),
+        ("hold_a_dial", "wait for a peer"),
         ("load_after_a_long_sleep", "read none of the old program's files"),
         ("load_after_many_refusals", "cannot start a program"),
         ("load_after_a_dial", "read none of the old program's files"),

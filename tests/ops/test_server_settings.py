@@ -72,6 +72,11 @@ def test_apply_knows_what_a_server_has_and_withdraws_the_rest(scope, cluster, bi
     assert notes(client, "show_mode\nkey") == [str(0o600)]
     first_note = etcdctl(cluster, "get", "--prefix", "--print-value-only", "/ccr/files/")
     assert re.search('"hash":"[0-9a-f]{32}"', first_note)  # a signature, and no plain SHA-256
+    expect(cluster, 1, "cp", tmp_path / "seed", "app:/no/such/file")
+    assert "1 unchanged" in apply(0, ["key", "seed"])
+    (tmp_path / "key").chmod(0o400)
+    assert "file or env" in apply(1, ["key", "seed"])
+    (tmp_path / "key").chmod(0o600)
     expect(cluster, 0, "cp", tmp_path / "seed", "app:copied")
     assert "not known what it was given" in apply(1, ["key", "seed"])
     notes(client, "rewrite_keeping_times\nseed")

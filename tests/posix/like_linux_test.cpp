@@ -59,14 +59,16 @@ TEST_P(ForbiddenStore, CrashesAsOnLinuxAndIsUndone) {
   EXPECT_THAT(host.differences(), ::testing::IsEmpty());
 }
 
-INSTANTIATE_TEST_SUITE_P(Stores, ForbiddenStore,
-                         ::testing::Values("store_to_a_guard", "store_to_a_wide_guard",
-                                           "short_copy_into_a_guard", "long_copy_into_a_guard",
-                                           "fill_through_a_guard", "store_to_a_guard_that_was_just_written",
-                                           "plain_store_to_a_guard_that_was_just_open", "store_after_munmap",
-                                           "plain_store_after_munmap", "store_through_null_with_an_index",
-                                           "copy_through_null_with_an_index"),
-                         [](const auto& one) { return std::string(one.param); });
+INSTANTIATE_TEST_SUITE_P(
+    Stores, ForbiddenStore,
+    ::testing::Values("store_to_a_guard", "store_to_a_wide_guard", "short_copy_into_a_guard",
+                      "long_copy_into_a_guard", "fill_through_a_guard",
+                      "store_to_a_guard_that_was_just_written", "plain_store_to_a_guard_that_was_just_open",
+                      "store_after_munmap", "plain_store_after_munmap",
+                      "store_to_what_is_left_of_a_reservation", "store_to_a_guard_that_was_mapped_over",
+                      "store_after_munmap_of_a_file", "store_to_a_read_only_file",
+                      "store_through_null_with_an_index", "copy_through_null_with_an_index"),
+    [](const auto& one) { return std::string(one.param); });
 
 TEST(OwnMalloc, ItsMemoryIsStateFromLibcsFirstCallOn) {
   constexpr char kProgram[] = "ccr-posix-server-with-malloc";

@@ -82,7 +82,7 @@ std::optional<std::string> find_redefined(const Library& library) {
   // The static link would fail for a name that only the .so file has, unless libc has it too.
   for (const auto& [name, linked] : shared.defined) {
     if (by_address.contains(*linked.places.begin()) && !archive.defined.contains(name) &&
-        !name.starts_with('_'))
+        !linked.is_retired && !name.starts_with('_'))
       return name;
   }
   return std::nullopt;

@@ -56,6 +56,7 @@ Symbols list_symbols(const Words& file, const Names& grouped_sections = {}) {
       definition.is_inline &= definition.is_weak && grouped_sections.contains(fields.back());
       definition.is_thread_local = fields[3] == "TLS";
       definition.versions.insert(version);
+      definition.is_retired &= !version.empty() && fields[0].find("@@") == std::string::npos;
       symbols.are_of_lto |= fields[3].empty();  // a compiler's plugin gives no type
       definition.address = fields[1];
       definition.places.insert(std::to_string(member) + ' ' + fields.back() + ' ' + fields[1]);

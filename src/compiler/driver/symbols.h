@@ -14,7 +14,8 @@ struct Definition {
   bool is_weak = true;    // each one of that name
   bool is_inline = true;  // or a template's instance. Only read_archive can tell
   bool is_thread_local = false;
-  Names versions;  // "" stands for none
+  bool is_retired = true;  // it has only older versions, to which no new link binds
+  Names versions;          // "" stands for none
   std::string address;
   Names places;  // each an archive's member, a section and an address
   bool has_size = false;

@@ -26,30 +26,33 @@ bool is_listener_busy(Duration listened) {
   return true;
 }
 
-void run_until_it_listens_or_waits() {
+// No peer hears of a dial before the start is over, but the program's clock runs.
+class DialWatch {
+ public:
+  void note_slice() {
+    held_since_ = ClientStream::does_any_await_peer() ? std::min(held_since_, now()) : kNever;
+    const Duration held = now() - std::min(held_since_, now());
+    may_time_out_ |= held > kHarmlessHold && until(next_alarm()) < held;
+  }
+  bool may_time_out() const { return may_time_out_; }  // the start has used up half of some timeout
+
+ private:
+  static constexpr Duration kHarmlessHold = 250ms;
+
+  Moment held_since_ = kNever;
+  bool may_time_out_ = false;
+};
+
+void run_until_it_listens_or_waits(DialWatch& dials) {
   Moment listens_since = kNever;
   do {
     ring_due_alarms();
     run_ready_threads();
     run_busy_thread();
     scratch().has_listened = has_listener();
+    dials.note_slice();
     listens_since = has_listener() ? std::min(listens_since, now()) : kNever;
   } while (!is_idle() && (!has_listener() || is_listener_busy(now() - listens_since)));
-}
-
-// What may go on with no input, from the least to the most.
-enum class Activity : uint8_t { kNone, kBidesItsTime, kWorks };
-
-// Once it listens, a wait for something else that has a timeout is an event loop's or a worker's.
-Activity activity_of_threads() {
-  Activity most = !has_listener() && next_alarm() != kNever ? Activity::kBidesItsTime : Activity::kNone;
-  for (const Thread& thread : all_threads()) {
-    const bool runs = thread.state == Thread::State::kRunnable;
-    if (runs && thread.habits.spin_score == 0) return Activity::kWorks;
-    if (runs || (thread.state == Thread::State::kBlocked && thread.awaited == Awaited::kTime))
-      most = Activity::kBidesItsTime;
-  }
-  return most;
 }
 
 bool has_loaded_nothing() { return load_progress().files != 0 && load_progress().reads == 0; }
@@ -67,46 +70,100 @@ bool may_load_after_dial() {
   return load_progress().must_listen && is_idle() && on_sockets <= dials;
 }
 
-// Since it last got further in a file that it was left, or took more memory as it worked. A server may sleep,
-// spin or compute for good, and its clients wait meanwhile.
-Duration patience_with(Activity activity) {
-  if (activity == Activity::kWorks || has_yet_to_listen()) return has_loaded_all() ? 3s : 10s;
-  return has_loaded_nothing() ? 3s : has_loaded_all() ? 100ms : 1s;
+// When the next thread goes on with no input. An event loop's timers count only until it listens and has
+// read something, since every server has some.
+Moment next_wakeup() {
+  if (!has_listener() || has_loaded_nothing()) return next_alarm();
+  Moment first = kNever;
+  for (const Thread& thread : all_threads())
+    first = awaits(thread, Awaited::kClients) ? first : std::min(first, thread.due());
+  return first;
 }
+
+// To watch the clock is no proof of a wait: a load may do so for each record.
+bool does_any_thread_compute() {
+  for (const Thread& thread : all_threads()) {
+    if (thread.state == Thread::State::kRunnable && thread.habits.wait_score == 0) return true;
+  }
+  return false;
+}
+
+bool does_any_sleep_end_by(Moment limit) {
+  for (const Thread& thread : all_threads()) {
+    if (awaits(thread, Awaited::kTime) && thread.due() <= limit) return true;
+  }
+  return false;
+}
+
+// A log's growth is no load. Each of its pages also has a small record.
+size_t free_but_for_files() {
+  return runtime::free_bytes() + Contents::stored_bytes_of_all() + Contents::stored_bytes_of_all() / 32;
+}
+
+// Whether a load gets on. A server may sleep, spin or compute for good, and its clients wait meanwhile.
+class LoadWatch {
+ public:
+  void note_slice() {
+    works_ = does_any_thread_compute();
+    work_score_ = std::clamp(work_score_ + (works_ ? 1 : -1), 0, 4 * kSlicesOfSureWork);
+    if (std::exchange(reads_, load_progress().reads) != load_progress().reads)
+      last_progress_ = last_read_ = now();
+    const bool has_grown = free_but_for_files() < least_free_;
+    least_free_ = std::min(least_free_, free_but_for_files());
+    if (has_grown && now() < last_read_ + kLongestBuilding) last_progress_ = now();
+    if (work_score_ < kSlicesOfSureWork && !has_grown) return;
+    works_ = true;
+    last_work_ = now();
+  }
+
+  bool works() const { return works_; }
+  Moment limit() const {
+    if (works_ || has_yet_to_listen()) return last_progress_ + (has_loaded_all() ? 3s : 10s);
+    return std::max(last_progress_, last_work_) + quiet_time();
+  }
+
+ private:
+  static constexpr int kSlicesOfSureWork = 16;  // one slice may be misjudged, either way
+
+  static Duration quiet_time() {
+    if (has_loaded_all() || (!is_idle() && ClientStream::does_any_await_peer())) return 100ms;
+    return has_loaded_nothing() ? 3s : 1s;
+  }
+
+  Moment last_read_ = now(), last_progress_ = last_read_, last_work_ = last_read_;
+  size_t least_free_ = free_but_for_files();
+  uint64_t reads_ = load_progress().reads;
+  int work_score_ = 0;
+  bool works_ = does_any_thread_compute();
+};
 
 void doubt(channel::UnfinishedStart why) { report(Reason::kSetback, static_cast<uint32_t>(why)); }
 
 // Until every thread has waited. What cannot be waited for is a doubt, which the host weighs.
-void await_load() {
-  Moment last_read = now(), last_progress = last_read;
-  size_t least_free = runtime::free_bytes();
-  uint64_t reads = load_progress().reads;
-  Activity activity = activity_of_threads();
-  for (; activity != Activity::kNone; activity = activity_of_threads()) {
-    const Moment limit = last_progress + patience_with(activity);
-    if (now() >= limit || (is_idle() && next_alarm() > limit)) break;
+void await_load(DialWatch& dials) {
+  LoadWatch load;
+  for (; (!is_idle() || next_wakeup() <= load.limit()) && now() < load.limit(); load.note_slice()) {
     if (!ClientStream::does_any_await_peer()) {
       run_without_input();
-    } else if (activity == Activity::kWorks) {  // with no alarms, since a peer cannot answer yet
+    } else if (!is_idle()) {  // with no alarms, since a peer cannot answer yet
       run_ready_threads();
       run_busy_thread();
     } else {
       break;
     }
     scratch().has_listened = has_listener();
-    if (std::exchange(reads, load_progress().reads) != load_progress().reads)
-      last_progress = last_read = now();
-    if (runtime::free_bytes() >= least_free) continue;
-    least_free = runtime::free_bytes();
-    if (activity == Activity::kWorks && now() < last_read + kLongestBuilding) last_progress = now();
+    dials.note_slice();
   }
-  if (load_progress().files == 0 || (activity == Activity::kNone && !ClientStream::does_any_await_peer()))
-    return;
+  const bool awaits_peer = ClientStream::does_any_await_peer();
+  const bool may_go_on = !is_idle() || next_wakeup() != kNever || awaits_peer;
+  if (dials.may_time_out()) doubt(channel::UnfinishedStart::kHasNotListened);
+  if (load_progress().files == 0 || !may_go_on) return;
+  const bool is_sleep_cut_short = awaits_peer && !has_loaded_all() && does_any_sleep_end_by(load.limit());
   if (has_loaded_nothing()) {
     doubt(channel::UnfinishedStart::kHasReadNothing);
-  } else if (has_yet_to_listen() || may_load_after_dial()) {
+  } else if (has_yet_to_listen() || may_load_after_dial() || is_sleep_cut_short) {
     doubt(channel::UnfinishedStart::kHasNotListened);
-  } else if (activity == Activity::kWorks && !has_loaded_all()) {
+  } else if (load.works() && now() >= load.limit()) {
     doubt(channel::UnfinishedStart::kComputes);
   }
 }
@@ -116,8 +173,9 @@ void await_load() {
 void start_program(Start start) {
   import_lent_files();
   import_environment();
-  run_until_it_listens_or_waits();
-  if (start == Start::kRestart) await_load();
+  DialWatch dials;
+  run_until_it_listens_or_waits(dials);
+  if (start == Start::kRestart) await_load(dials);
   end_all_requests();
   drop_ready_mappings();
   note_started();

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "posix/memory/stacks.h"
+
 namespace ccr::posix {
 namespace {
 
@@ -12,6 +14,8 @@ size_t stored_pages;  // of all files, but for those that are mapped
 uintptr_t address_of(const uint8_t* page) { return reinterpret_cast<uintptr_t>(page); }
 
 }  // namespace
+
+size_t Contents::stored_bytes_of_all() { return stored_pages * kPageSize; }
 
 size_t Contents::room() {
   return std::min(capacity() - std::min(capacity(), stored_pages * kPageSize), runtime::free_bytes());
@@ -61,6 +65,7 @@ size_t Contents::write(size_t offset, ByteView bytes, Quota quota) {
     part = std::min(bytes.size() - done, kPageSize - offset % kPageSize);
     uint8_t* const page = provide(offset / kPageSize, quota);
     if (page == nullptr) break;
+    const OwnWrite own(address_of(page));
     std::memmove(page + offset % kPageSize, bytes.data() + done, part);
     size_ = std::max(size_, offset + part);
   }
@@ -83,7 +88,10 @@ void Contents::resize(size_t size) {
     auto& [bytes, is_mapped, was_provided] = page->second;
     const size_t kept = page->first == size / kPageSize ? size % kPageSize : 0;
     if (kept != 0 || is_mapped) {
-      if (!runtime::is_zero_page(address_of(bytes))) std::memset(bytes + kept, 0, kPageSize - kept);
+      if (!runtime::is_zero_page(address_of(bytes))) {
+        const OwnWrite own(address_of(bytes));
+        std::memset(bytes + kept, 0, kPageSize - kept);
+      }
       was_provided &= kept != 0;
       ++page;
     } else {

@@ -14,7 +14,8 @@ class Contents {
 
   static size_t capacity() { return runtime::heap_bytes() / 2; }  // of all files together
   static size_t room();
-  static void show_room();  // to the host
+  static size_t stored_bytes_of_all();  // but for what is mapped
+  static void show_room();              // to the host
 
   Contents() = default;
   Contents(const Contents&) = delete;

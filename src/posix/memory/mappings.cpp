@@ -108,10 +108,16 @@ long unmap(uintptr_t address, size_t size) {
       mapping.file->contents.unmap(mapping.offset, mapping.size);
     } else {
       runtime::release(reinterpret_cast<void*>(first));
-      forbid_pages(first, mapping.size);
     }
+    forbid_pages(first, mapping.size);
   }
   return 0;
+}
+
+// A private mapping of a file is left out, since it must follow the file's changes.
+long forbid_unless_writable(long address, const Mapping& mapping) {
+  if (address > 0 && !mapping.is_writable && !mapping.source) forbid_pages(address, mapping.size);
+  return address;
 }
 
 void share_with_file(const Mapping& mapping, uintptr_t address) {
@@ -192,7 +198,8 @@ long map(uintptr_t address, size_t size, int protection, int flags, int fd, long
     if (file->node->has_private_mappings && would_go_stale(wish))
       return refuse_variant(ENODEV, flags & MAP_TYPE);
     if (is_shared && runtime::is_starting()) {
-      if (const long ready = (flags & MAP_FIXED) == 0 ? take_ready_mapping(wish) : 0) return ready;
+      if (const long ready = (flags & MAP_FIXED) == 0 ? take_ready_mapping(wish) : 0)
+        return forbid_unless_writable(ready, wish);
       drop_ready_mappings(wish.file.get());
     }
     if (is_shared && file->node->contents.is_mapped(offset, wish.size))
@@ -201,7 +208,7 @@ long map(uintptr_t address, size_t size, int protection, int flags, int fd, long
   const long result = (flags & MAP_FIXED) != 0 ? renew_mapping(address, wish) : add_mapping(wish);
   if (result > 0 && !wish.is_anonymous && !wish.file)
     file->node->contents.read(offset, {reinterpret_cast<uint8_t*>(result), wish.size});
-  return result;
+  return forbid_unless_writable(result, wish);
 }
 
 long move_mapping(uintptr_t address, const Mapping& old, size_t size) {
@@ -218,7 +225,7 @@ long move_mapping(uintptr_t address, const Mapping& old, size_t size) {
   Mapping& grown = (*mappings)[moved] = old;
   grown.size = size;
   if (grown.file) share_with_file(grown, moved);
-  return moved;
+  return forbid_unless_writable(moved, grown);
 }
 
 long remap(uintptr_t address, size_t old_size, size_t size, int flags) {
@@ -237,12 +244,12 @@ long remap(uintptr_t address, size_t old_size, size_t size, int flags) {
   if (!mapping.is_anonymous && !mapping.file) return refuse_variant(ENOMEM, MAP_PRIVATE);
   if (mapping.is_anonymous && runtime::resize_pages(address, size)) {
     runtime::zero_pages(address + std::exchange(mapping.size, size), size - old_size);
-    return static_cast<long>(address);
+    return forbid_unless_writable(static_cast<long>(address), mapping);
   }
   return flags != 0 ? move_mapping(address, Mapping(mapping), size) : -ENOMEM;
 }
 
-// Only a guard can be kept from being written: PROT_NONE on pages that end with an empty one.
+// It takes rights away only for a guard: PROT_NONE on pages that end with an empty one.
 long protect(uintptr_t address, size_t size, int protection) {
   if (!is_aligned(address)) return -EINVAL;
   size = whole_pages(size);

@@ -26,10 +26,9 @@ void set_bits(uintptr_t address, size_t size, bool is_forbidden) {
   }
 }
 
-// The set may also have guards of memory that was freed with them in it.
-bool is_still_forbidden(uintptr_t guard) {
-  const size_t page = runtime::page_of(reinterpret_cast<void*>(guard));
-  return (forbidden_pages.words[page / 64] >> page % 64 & 1) != 0;
+bool is_forbidden_page(uintptr_t address) {
+  const size_t page = runtime::page_of(reinterpret_cast<void*>(address));
+  return page < forbidden_pages.page_count && (forbidden_pages.words[page / 64] >> page % 64 & 1) != 0;
 }
 
 }  // namespace
@@ -70,10 +69,21 @@ void lift_guards(uintptr_t first, size_t size) {
   guards->erase(guards->lower_bound(first), guards->lower_bound(first + size));
 }
 
+// The set may also have guards of memory that was freed with them in it.
 void protect_guards() {
   for (const uintptr_t page : *guards) {
-    if (is_still_forbidden(page)) runtime::protect_while_starting(page, kPageSize, PROT_READ);
+    if (is_forbidden_page(page)) runtime::protect_while_starting(page, kPageSize, PROT_READ);
   }
+}
+
+OwnWrite::OwnWrite(uintptr_t page) : page_(page), was_forbidden_(is_forbidden_page(page)) {
+  if (was_forbidden_) set_bits(page_, kPageSize, false);
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+}
+
+OwnWrite::~OwnWrite() {
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  if (was_forbidden_) forbid_pages(page_, kPageSize);
 }
 
 }  // namespace ccr::posix

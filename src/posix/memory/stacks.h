@@ -16,4 +16,17 @@ bool place_guard(uintptr_t first, size_t size);
 void lift_guards(uintptr_t first, size_t size);
 void protect_guards();  // in a child of fork, which has no tracker
 
+// Lets the layer write to a file's page, which is forbidden if it was unmapped or is mapped read-only.
+class OwnWrite {
+ public:
+  explicit OwnWrite(uintptr_t page);
+  OwnWrite(const OwnWrite&) = delete;
+  OwnWrite& operator=(const OwnWrite&) = delete;
+  ~OwnWrite();
+
+ private:
+  const uintptr_t page_;
+  const bool was_forbidden_;
+};
+
 }  // namespace ccr::posix

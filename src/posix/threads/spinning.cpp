@@ -126,6 +126,10 @@ TurnWatch::~TurnWatch() {
     return;
   }
   habits.spin_score = std::clamp(habits.spin_score + (spins ? kScoreOfASpin : -1), 0, kHighestScore);
+  if (runtime::is_starting()) {
+    const int step = guessed == Guess::kWaits ? kScoreOfASpin : -1;
+    habits.wait_score = std::clamp(habits.wait_score + step, 0, kHighestScore);
+  }
   habits.turn = spins ? kShortestTurn : std::clamp(2 * habits.turn, kShortestTurn, kLongestTurn);
   if (habits.spin_score == 0) scratch().epoch_has_work = true;
   // A computation with a deadline looks the same, and naps would make that twenty times as slow.

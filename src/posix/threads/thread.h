@@ -41,6 +41,7 @@ struct Habits {
   bool needs_timer = false;       // it has spun until it was preempted
   bool has_spun_unasked = false;  // with no request
   uint8_t spin_score = 0;
+  uint8_t wait_score = 0;  // likewise in a start, but watching the clock counts as work
   uint8_t next_sample = 0;
   Duration turn{};
   uint32_t samples[8] = {};  // hashes of its registers, at its last preemptions

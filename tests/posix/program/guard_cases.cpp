@@ -1,4 +1,5 @@
 // Stores that end a program on Linux. A guest must crash at each too.
+#include <fcntl.h>
 #include <sys/mman.h>
 
 #include <array>
@@ -10,10 +11,10 @@ namespace cases {
 namespace {
 
 constexpr size_t kPage = 4096;
+constexpr int kAnonymous = MAP_PRIVATE | MAP_ANONYMOUS;
 
 char* map_pages(size_t count) {
-  return static_cast<char*>(
-      mmap(nullptr, count * kPage, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+  return static_cast<char*>(mmap(nullptr, count * kPage, PROT_READ | PROT_WRITE, kAnonymous, -1, 0));
 }
 
 // Its neighbours may be written.
@@ -74,6 +75,38 @@ CASE(plain_store_after_munmap) {
   store_plainly(pages + 900 * kPage);
 }
 
+CASE(store_to_what_is_left_of_a_reservation) {
+  auto* const pages = static_cast<char*>(mmap(nullptr, 4 * kPage, PROT_NONE, kAnonymous, -1, 0));
+  for (const size_t page : {1, 3}) mprotect(pages + page * kPage, kPage, PROT_READ | PROT_WRITE);
+  store(pages + 2 * kPage);
+}
+
+CASE(store_to_a_guard_that_was_mapped_over) {
+  store(static_cast<char*>(mmap(map_pages(2), kPage, PROT_NONE, kAnonymous | MAP_FIXED, -1, 0)));
+}
+
+char* map_file(int fd, int protection) {
+  write(fd, "abc", 3);
+  return static_cast<char*>(mmap(nullptr, kPage, protection, MAP_SHARED, fd, 0));
+}
+
+int open_file() { return open("mapped", O_RDWR | O_CREAT | O_TRUNC, 0600); }
+
+CASE(store_after_munmap_of_a_file) {
+  const int fd = open_file();
+  char* const page = map_file(fd, PROT_READ | PROT_WRITE);
+  munmap(page, kPage);
+  write(fd, "def", 3);
+  store(page);
+}
+
+CASE(store_to_a_read_only_file) {
+  const int fd = open_file();
+  char* const page = map_file(fd, PROT_READ);
+  write(fd, "def", 3);
+  store(page);
+}
+
 CASE(store_through_null_with_an_index) { store(null_with_index()); }
 CASE(copy_through_null_with_an_index) { copy_to(null_with_index(), kPage); }
 
@@ -91,6 +124,15 @@ CASE(former_guards) {
     copy_to(pages, 2 * kPage);
     munmap(pages, 100 * kPage);
     if (round % 8 == 0) linger();
+  }
+  const int fd = open_file();
+  char* const view = map_file(fd, PROT_READ);
+  for (int round = 0; round < 2; ++round) {
+    SHOW(write(fd, "def", 3));
+    SHOW(ftruncate(fd, 4 + round));
+    if (round == 0) SHOW(int{view[3]});
+    if (round == 0) SHOW(munmap(view, kPage));
+    linger();
   }
   // glibc unmaps a block this large, guard and all.
   constexpr size_t kLarge = 40 << 20;

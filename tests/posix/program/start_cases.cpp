@@ -2,8 +2,10 @@
 #include <arpa/inet.h>
 #include <fcntl.h>
 #include <poll.h>
+#include <sys/mman.h>
 
 #include <chrono>
+#include <semaphore>
 #include <thread>
 
 #include "tests/posix/program/cases.h"
@@ -37,6 +39,43 @@ CASE(load_after_a_sleep) {
   fail_to_load();
 }
 
+CASE(load_after_a_timed_wait) {
+  listen_beside([] {
+    if (!std::binary_semaphore(0).try_acquire_for(200ms)) fail_to_load();
+  });
+}
+
+void read_and_watch_the_clock(std::chrono::milliseconds length) {
+  take(open("journal", O_RDONLY));
+  for (const auto end = std::chrono::steady_clock::now() + length; std::chrono::steady_clock::now() < end;) {
+  }
+}
+
+CASE(replay_by_the_clock) {
+  listen_beside([] {
+    read_and_watch_the_clock(1500ms);
+    fail_to_load();
+  });
+}
+
+CASE(replay_between_naps) {
+  listen_beside([] {
+    take(open("journal", O_RDONLY));
+    for (int batch = 0; batch < 60; ++batch) {
+      std::this_thread::sleep_for(20ms);
+      SHOW(mmap(nullptr, 1 << 16, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) != MAP_FAILED);
+    }
+    fail_to_load();
+  });
+}
+
+CASE(replay_for_good) {
+  listen_beside([] {
+    take(open("journal", O_RDONLY));
+    for (uint64_t step = 0;; step = step * 5 + 1) asm volatile("" : "+r"(step));
+  });
+}
+
 CASE(load_after_a_long_sleep) {
   listen_beside([] {
     std::this_thread::sleep_for(1h);
@@ -55,7 +94,7 @@ CASE(load_after_many_refusals) {
   listen_beside([] {});
 }
 
-// These two do start.
+// This one and give_a_peer_a_second do start.
 CASE(log_for_good) {
   listen_beside([] {
     const int journal = open("journal", O_RDONLY), log = open("log", O_WRONLY | O_CREAT, 0600);
@@ -66,12 +105,21 @@ CASE(log_for_good) {
   });
 }
 
-CASE(give_a_peer_a_second) {
+bool does_a_peer_answer_in_a_second() {
   const sockaddr_in address{AF_INET, htons(9), {htonl(INADDR_LOOPBACK)}};
   pollfd peer{socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0), POLLIN};
   SHOW(connect(peer.fd, reinterpret_cast<const sockaddr*>(&address), sizeof address));
-  if (poll(&peer, 1, 1000) == 0) _exit(3);
+  return poll(&peer, 1, 1000) != 0;
+}
+
+CASE(give_a_peer_a_second) {
+  if (!does_a_peer_answer_in_a_second()) _exit(3);
   pause();
+}
+
+CASE(hold_a_dial) {
+  std::thread(does_a_peer_answer_in_a_second).detach();
+  listen_beside([] { read_and_watch_the_clock(1500ms); });
 }
 
 void dial_and_fail_to_load() {
