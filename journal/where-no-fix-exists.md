@@ -106,7 +106,7 @@ Nothing is destroyed: the old hosts keep their copies, which `ccr status` lists 
 
 ## A restart accepts a partial save
 
-**The claim.** No rule can refuse every restart that loses confirmed state, and accept an ordinary one.
+**The claim.** No rule that sees only the program can refuse every restart that loses confirmed state, and accept an ordinary one, if it is right to drop a statistic that clients have seen.
 
 **The proof.** Take a server that counts requests in two variables, `a` and `b`, and on SIGTERM writes `a` to a file. In one deployment `b` is a statistic, which starts again at 0 by design. In another it is a balance that clients were told, and the author forgot to save it.
 The two have the same code, memory, calls, files and replies, before the restart and after it. Only the author's intent differs. So ccr does the same with both: it either loses the balance, or refuses a right restart.
@@ -119,7 +119,8 @@ To refuse both is to refuse every server that drops anything which a client has 
 | Ask both programs the same requests, and compare their replies | ccr knows no protocol, so it has no request that covers the state, nor one that is harmless. Times and ids differ rightly |
 | Replay all input into the new program in place of a save | No log reaches back to the start, and threads, clocks and peers make a replay differ |
 
-**What the proof leaves out** is a save or a load that is partial because of ccr: for lack of memory, room or a call, or because the start was cut short. Those are noticed, and need force. Looking for more of them found [bugs 10802 and 13302](when-a-start-ends.md), 13301, 13308 and 13309.
+**What the proof leaves out** is a save or a load that is partial because of ccr: for lack of memory, room or a call, or because the start was cut short. Those are bugs, and nothing here shows that all are noticed. Looking for them found bugs 10802, 13301, 13302, 13308, 13309, 13701, 13705 and 13708, and [some late loads](when-a-start-ends.md#what-is-left) still pass.
+Nor does it cover a rule that is told the intent, such as an operator's probe that both programs must answer alike. That is possible, and is not built.
 An operator who knows the program can still compare: restore a backup under another name with the new program, and ask it.
 
 ## 10401: an archive that has gone back
