@@ -29,4 +29,5 @@ When 64 MiB wait, the longest queue loses its oldest. To drop the newest, as bef
 ## What is left
 
 - A failover drops what the old primary had yet to send. If that host has died, no event tells of it.
+- A halt drops it too, with an event ([bug 13903](bugs/bug-13903-halt-strands-released-datagrams.md)). A hand-over waits for it ([bug 13902](bugs/bug-13902-handed-over-site-still-publishes.md)).
 - A host that stalls between its last look at the lease and the system call sends one datagram late, and so may the kernel's queues. A network can do the same, so receivers need numbers in any case. A filter on the device could close the first, but a host that only publishes has no right to load one.

@@ -39,6 +39,9 @@ None of these has been shown to lose a reply or to give a wrong one. Each goes o
 
 ## Found by reading
 
+- Two machines that mount one NFS export, or one iSCSI or NVMe-oF volume, count as two disks. They could tell by the mount's source, the target's name or a file with a nonce, and ccr does not look (bug 606).
+- Queued datagrams, a gateway's buffers and a live connection's own output at an address have no checksums, so a bit that flips there is sent (bug 615).
+- The doubt of a restore is in its first entry. If a witness's new boot is recorded and the primary dies before that witness has stored the entry, a second restore lacks the doubt (bug 13901).
 - `ccr cp --follow` ends if it starts during an outage, so its service must restart it.
 - `create --from` an archive decodes every reply, to skip the connections' changes (bug 2701). That has not been timed.
 - A restored primary keeps up to 8 MiB of log until its first release, which is not booked against `--memory`.

@@ -193,7 +193,20 @@ class FeedServer {
   // The guest is told to pause before the first of these epochs is taken, so it has by the second's end.
   static Result<protocol::Mark> await_last_epoch(const CopyRef& primary) {
     CCR_TRY(close_epoch(primary, true));
-    return close_epoch(primary, true);
+    const protocol::Mark last = CCR_TRY(close_epoch(primary, true));
+    CCR_TRY(primary.call(check_has_published));
+    return last;
+  }
+
+  // No datagram may follow those of the site that goes on. The command asks again.
+  static Result<> check_has_published(Copy& copy) {
+    if (copy.primary() == nullptr) return fail("it is no longer the primary");
+    if (copy.node()->record().is_being_deleted()) return {};
+    // At the start of time no destination is stuck. Only the primary can tell that from a stall of its own.
+    const bool has_queue = copy.publisher()->backlog(Time()).value_or(0) > 0;
+    if (has_queue || copy.primary()->datagrams().has_ended_ones() || copy.publisher()->backlog(Clock::now()))
+      return fail("its primary is still sending a backlog of datagrams");
+    return {};
   }
 
   Services& services_;

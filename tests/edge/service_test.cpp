@@ -342,8 +342,12 @@ TEST_P(Served, ASynIsGivenBackOnlyForAFreshProof) {
       std::array<uint8_t, kCapturedBytes> frame{};
       ::recv(wire.get(), frame.data(), frame.size(), 0);
       const Packet packet = parse_frame(frame);
-      count +=
-          std::holds_alternative<tcp::Segment>(packet) && std::get<tcp::Segment>(packet).header.is_late_copy;
+      if (const auto* given = std::get_if<tcp::Segment>(&packet); given && given->header.is_late_copy) {
+        ++count;
+        EXPECT_EQ(given->tuple.peer_port, 5555);
+        EXPECT_EQ(given->header.flags, tcp::kSyn);
+        EXPECT_EQ(Reader(frame).fixed<Mac>(), own.mac);
+      }
       if (std::holds_alternative<Keeper>(packet)) keeper = std::get<Keeper>(packet);
       return std::holds_alternative<Keeper>(packet);
     }));

@@ -1,9 +1,10 @@
 """A machine on the clients' segment that has no copy, and not the cluster's secret, reads another client's
 input by frames of type 0x88B5.
 
-It asks from its own MAC. The key of its proof is the workload's id, which it takes from a crash's event by
-the read-only secret. With --replay it has no secret at all, and repeats a frame that a primary once
-broadcast. In the control its proof is wrong."""
+It asks from its own MAC, in 0.6.0's frame and by meeting each keeper's challenge. The keys of its proofs are
+zero, and the workload's id, which it takes from a crash's event by the read-only secret. With --replay it has
+no secret at all, and repeats a frame that a primary once broadcast. In the control its proofs are wrong."""
+import inspect
 import json
 import os
 import re
@@ -19,18 +20,27 @@ from obedient_lib import ask, build_probe
 
 
 ASKER = r"""
-import socket, sys, time
+import socket, struct, sys, time
 frame, found, end = bytearray.fromhex(sys.argv[1]), set(), time.time() + 4
+address, keys, answered = bytes(10) + b"\xff\xff" + socket.inet_aton(sys.argv[2]), list(map(int, sys.argv[3:])), 0
 wire = socket.socket(socket.AF_PACKET, socket.SOCK_RAW, socket.htons(3)); wire.bind(("eth", 0)); wire.setblocking(False)
+mac = wire.getsockname()[4]
+def recall(to, kind, challenge=0, proof=0):
+    return to + mac + b"\x88\xb5" + struct.pack("<4sB3x16sIIQ", b"ccr3", kind, address, 7, challenge, proof)
 while time.time() < end:
-    if frame: wire.send(frame)
+    wire.send(frame), wire.send(recall(b"\xff" * 6, 0))
     time.sleep(0.0003)
     try:
         for _ in range(100):
             got = wire.recv(2000)
             if b"password-" in got: found.add(got[got.index(b"password-"):].strip())
+            if got[:6] == mac and got[12:19] == b"\x88\xb5ccr3\x01":
+                answered += 1
+                for key in keys:
+                    proof = sip_hash(key, 0, got[6:12] + mac + got[38:46])
+                    wire.send(recall(got[6:12], 2, struct.unpack("<I", got[42:46])[0], proof))
     except BlockingIOError: pass
-print(len(found))
+print(len(found), answered)
 """  # noqa: E501
 LISTENER = r"""
 import socket, sys
@@ -67,6 +77,7 @@ def scenario(lab, trigger):
     machines(lab, disk="2G")
     stranger = add_namespace(lab, "stranger", "10.98.0.66")
     create_at_address(lab, port="9000:7000", memory="64MiB", program=(build_probe(lab),))
+    keys = [0]
     if "--replay" in sys.argv:
         listener = subprocess.Popen([*stranger, "python3", "-c", LISTENER], stdout=subprocess.PIPE, text=True)
         listener.stdout.readline()
@@ -81,8 +92,8 @@ def scenario(lab, trigger):
         events = sh(
             *stranger, BIN / "ccr", "events", "--secret-file", reader, "--via", "10.98.0.15:7000"
         ).stdout
-        if not (shown := re.search(r"crashes/([0-9a-f]{16})-", events)):
-            return None
+        assert (shown := re.search(r"crashes/([0-9a-f]{16})-", events)), events
+        keys.append(int(shown[1], 16))
         mac = bytes.fromhex(
             json.loads(sh(*stranger, "ip", "-j", "link", "show", "eth").stdout)[0]["address"].replace(":", "")
         )
@@ -98,18 +109,19 @@ def scenario(lab, trigger):
         )
     if not trigger:
         frame = frame[:42] + bytes([frame[42] ^ 1]) + frame[43:]
+        keys = [key ^ 1 for key in keys]
     assert lab.protected()
     time.sleep(3)
     client = socket.create_connection((SERVICE, 9000), 5)
     client.sendall(b"hello\n"), client.recv(100)
-    asker = subprocess.Popen(
-        [*stranger, "python3", "-c", ASKER, frame.hex()], stdout=subprocess.PIPE, text=True
-    )
+    words = [inspect.getsource(sip_hash) + ASKER, frame.hex(), SERVICE, *map(str, keys)]
+    asker = subprocess.Popen([*stranger, "python3", "-c", *words], stdout=subprocess.PIPE, text=True)
     time.sleep(0.5)
     for count in range(100):
         client.sendall(b"password-%d\n" % count), client.recv(100), time.sleep(0.02)
-    seen = int(asker.communicate()[0])
-    say(f"the stranger saw {seen} of 100 requests")
+    seen, answered = map(int, asker.communicate()[0].split())
+    say(f"the stranger answered {answered} challenges, and saw {seen} of 100 requests")
+    assert seen or answered, "no keeper understood its frames"
     return (
         seen
         and (

@@ -135,7 +135,9 @@ void Copy::observe(Primary& primary) {
     std::vector<StreamUpdate> mark;  // all that such an entry may hold
     if (applied_.index >= primary.log().base().index)
       mark = Streams::decode(primary.log().entry(applied_.index + 1)).value();
-    std::erase_if(mark, [](const StreamUpdate& update) { return update.gateway != kOutageMark; });
+    std::erase_if(mark, [](const StreamUpdate& update) {
+      return update.gateway != kOutageMark && !(update.retire && update.gateway == orphan_of(update.slot));
+    });
     const Bytes updates = Streams::encode_beside({}, mark, codec::Effort::kLight);
     advance(Entry::after(applied_, primary.term(), true, {}, updates).position, {});
   }

@@ -256,24 +256,25 @@ def test_after_an_outage_the_guest_first_hears_who_has_left(cluster):
     assert receive(staying, 2) == b"1\n"
 
 
+def roll_all_back(cluster, meanwhile):
+    protected(cluster)
+    folders = {name: cluster.folder(name) for name in [*cluster.hosts, *cluster.notaries]}
+    folders |= {name: cluster.data / name for name in cluster.etcd}
+    cluster.freeze(*folders)
+    for name, folder in folders.items():
+        run(["cp", "-a", "--sparse=always", folder, cluster.data / f"{name}.backup"])
+    cluster.repair()
+    result = meanwhile()
+    cluster.cut_power(*folders)
+    for name, folder in folders.items():
+        cluster.wipe(name)
+        run(["mv", cluster.data / f"{name}.backup", folder])
+    cluster.repair()
+    return result
+
+
 def test_clients_expose_disks_that_have_all_gone_back(cluster):
     """One has connected since, and one has sent input since. Only one that has had output is proof."""
-
-    def roll_all_back(meanwhile):
-        protected(cluster)
-        folders = {name: cluster.folder(name) for name in [*cluster.hosts, *cluster.notaries]}
-        folders |= {name: cluster.data / name for name in cluster.etcd}
-        cluster.freeze(*folders)
-        for name, folder in folders.items():
-            run(["cp", "-a", "--sparse=always", folder, cluster.data / f"{name}.backup"])
-        cluster.repair()
-        result = meanwhile()
-        cluster.cut_power(*folders)
-        for name, folder in folders.items():
-            cluster.wipe(name)
-            run(["mv", cluster.data / f"{name}.backup", folder])
-        cluster.repair()
-        return result
 
     def is_acknowledged(client):
         return fcntl.ioctl(client, termios.TIOCOUTQ, bytes(4)) == bytes(4)
@@ -290,7 +291,7 @@ def test_clients_expose_disks_that_have_all_gone_back(cluster):
     create(cluster, "ccr-kv")
     sender, reader = connect(cluster), connect(cluster)
     assert [ask(each, "INCR n") for each in (sender, reader)] == [":1", ":2"]
-    late = roll_all_back(connect_and_send)
+    late = roll_all_back(cluster, connect_and_send)
     for client in sender, late:
         with pytest.raises(ConnectionResetError):
             ask(client, "n")
@@ -298,8 +299,27 @@ def test_clients_expose_disks_that_have_all_gone_back(cluster):
     for client in sender, late:
         wait_for("its event", lambda: name_of(client) in ccr(cluster, "events", "app"))
 
-    roll_all_back(lambda: ask(reader, "INCR n"))
+    roll_all_back(cluster, lambda: ask(reader, "INCR n"))
     wait_for("a halt", lambda: name_of(reader) in cluster.status()["app"]["reason"], PATIENCE_SECONDS)
+
+
+def test_a_successor_inherits_the_doubt_of_a_restore(cluster):
+    def ask_and_go_away():
+        assert ask(client, "INCR n") == ":2"
+        rule = f"tcp sport {PORT} drop"
+        run(["nft", f"table inet away {{ chain in {{ type filter hook input priority 0; {rule}; }}; }}"])
+
+    def reason():
+        return cluster.status().get("app", {}).get("reason", "")
+
+    create(cluster, "ccr-kv")
+    client = connect(cluster)
+    assert ask(client, "INCR n") == ":1"
+    roll_all_back(cluster, ask_and_go_away)
+    wait_for("a restore", lambda: "waits for the client" in reason(), PATIENCE_SECONDS)
+    cluster.kill(cluster.status()["app"]["primary"])
+    run(["nft", "delete table inet away"])
+    wait_for("a halt", lambda: "rolled back" in reason(), PATIENCE_SECONDS)
 
 
 def create_restless(cluster):
