@@ -38,6 +38,12 @@ std::deque<ChangeSorter> make_sorters(const Folder& folder, const ReplayPlan& pl
   return sorters;
 }
 
+// An outline has its whole entry's checksum. Output that waits in one is tested by that, so it needs its own.
+Entry sealed(const Entry& outline) {
+  return Entry::after({}, outline.position.term, outline.position.ends_epoch != 0, outline.pages(),
+                      outline.streams());
+}
+
 }  // namespace
 
 size_t threads_for_hurry() { return std::clamp<size_t>(count_usable_cores(), 2, 16); }
@@ -241,7 +247,7 @@ Result<> Replay::read_log() {
 
     pace_.report(share_per_entry * static_cast<double>(entry.position.index - range.after.index));
     if (is_outline(entry, place)) {
-      if (CCR_TRY(dense_.add_outline(entry))) return pipeline.add(entry, false);
+      if (CCR_TRY(dense_.add_outline(entry))) return pipeline.add(sealed(entry), false);
       entry = CCR_TRY(reread_entry(folder_, entry.position.index, place, buffer, pace_));
     }
     const bool is_dense = CCR_TRY(dense_.add(entry, place));

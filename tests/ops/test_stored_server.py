@@ -27,7 +27,8 @@ def test_its_variables_and_its_trimmed_journal_pass_on(scope, cluster, prefix, t
     run(["tar", "xf", TRIMMED / "app.tar.xz", "-C", tmp_path])
     url, port, program = tmp_path / "app", cluster.workload_ports[0], tmp_path / "server"
     assert run(cluster.control.command("replies", url)) == (TRIMMED / "replies.txt").read_text()
-    expect(cluster, 0, "create", "app", "--port", f"{port}:7000", "--from", url, "--take-over")
+    create = ["create", "app", "--port", f"{port}:7000", "--from", url, "--take-over"]
+    expect(cluster, 0, *create, "--survive", "host")  # this cluster has no racks
     assert Client(scope, port).hear() == "hello 6"
 
     def lines(count):

@@ -108,4 +108,5 @@ def apply(
     tables = [table(f"workloads.{name}", fields) for name, fields in workloads.items()]
     file = temporary_directory(scope) / "fleet.toml"
     file.write_text(table("defaults", defaults) + "".join(tables))
-    run(control.command("apply", file, f"--parallel={parallel}"), SLOW_SECONDS, all_errors=True)
+    new_cluster = ["--new-cluster"] * ("--new-cluster" in run(control.command("apply", "--help")))
+    run(control.command("apply", file, f"--parallel={parallel}", *new_cluster), SLOW_SECONDS, all_errors=True)

@@ -32,7 +32,7 @@ struct Shape {
 } shape;
 std::array<Queue, 8> queues;
 volatile long loops;
-volatile double steps = 3e6, result;
+volatile double steps = 1e6, result;
 
 void put(Queue& queue, Request request) {
   queue.requests[queue.in % queue.requests.size()] = request;
