@@ -105,6 +105,11 @@ TEST_F(GatewayPair, OnlyThePrimarysRecordSaysWhereAPortLeadsAndWhetherItIsOpen) 
   EXPECT_EQ(take_event(events).value_or(Event()).kind, EventKind::kBroken);
 }
 
+TEST_F(GatewayPair, EachHasAStreamFromItsFirstGreetingSoThatARestoreWaitsForIt) {
+  EXPECT_EQ(gateways.take_updates({}, fed).size(), 2U);
+  EXPECT_TRUE(gateways.take_updates({}, fed).empty());
+}
+
 class SlowGateway : public GatewayPair {
  protected:
   bool is_fed(GatewayId id) {

@@ -90,6 +90,7 @@ void Gateways::on_hello(GatewayId id, const Hello& hello, Time now) {
   const auto [place, is_new] = gateways_.try_emplace(id);
   Gateway& gateway = place->second;
   if (is_new) gateway.slot = next_slot_++;
+  gateway.changed |= is_new;  // a restore waits only for gateways that have a stream
   if (gateway.is_doubted) {
     gateway.announced_input = hello.input_end;
     gateway.resends_by = now + kTimeToResend;
