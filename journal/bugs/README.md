@@ -590,7 +590,6 @@ Each of these has a page, which says how far it is fixed:
 - [6304](bug-6304-cp-overwrote-a-followed-journal.md): `ccr cp` overwrote a journal that was being followed
 - [6305](bug-6305-a-spinner-for-each-client.md): each new spinning thread stopped all clients for a second
 - [6306](bug-6306-protected-without-room-for-a-witness.md): `protected` stood though no host had room for a new witness
-- [6307](bug-6307-crash-behind-a-busy-spinner.md): a crash behind a busy spinner halts the workload (open)
 - [6401](bug-6401-long-requests-waited-for-seconds.md): a long request to a server with a `main` waited for seconds
 - [6601](bug-6601-a-fill-ahead-of-its-log.md): a fill that was ahead of its log could take another history
 - [7101](bug-7101-rehearsal-cuts-what-a-witness-keeps.md): a rehearsal could plan a cut that the witness then refused
@@ -605,4 +604,170 @@ Each of these has a page, which says how far it is fixed:
 - [7402](bug-7402-wrap-catches-libc.md): a guest's `--wrap` caught libc's own calls
 - [7403](bug-7403-link-flags-that-an-archive-lacks.md): `-init`, and a library's own `--wrap`, were lost
 - [7404](bug-7404-file-that-claims-to-be-empty.md): a file of `/proc` was copied as an empty one
-- [7503](bug-7503-long-turns-at-an-address.md): behind a full link, a failover silences some of an address's clients for over a second (open)
+- [6307](bug-6307-crash-behind-a-busy-spinner.md): a crash behind a busy spinner halted the workload
+- [7503](bug-7503-long-turns-at-an-address.md): behind a full link, a failover silences some of an address's clients for over a second
+- [10101](bug-10101-ingress-qdisc-loses-input.md): a device with an `ingress` qdisc lost acknowledged input
+- [10102](bug-10102-tcx-program-skips-the-gate.md): another tool's tcx program switched the gate off
+- [10103](bug-10103-removed-filter-loses-input.md): a removed filter never returned, and acknowledged input was lost
+- [10104](bug-10104-firewall-admits-every-client.md): a stateful firewall admitted every client of an address
+- [10201](bug-10201-reused-port-replays-old-input.md): a switchover fed an old connection's bytes into a new one
+- [10202](bug-10202-urgent-byte-becomes-input.md): an urgent byte became ordinary input
+- [10203](bug-10203-stranger-recalls-clients-input.md): any machine on the segment could read clients' input
+- [10204](bug-10204-local-user-blocks-a-failover.md): any local user could keep a host from serving an address
+- [10205](bug-10205-urgent-byte-loses-the-connection.md): a client with an unsent urgent byte lost its connection at a switchover
+- [10206](bug-10206-damaged-ack-passes-for-a-rollback.md): one damaged ACK reset its client, and was reported as a rollback
+- [10301](bug-10301-restore-drops-survive-rack.md): a restore dropped `--survive rack`
+- [10302](bug-10302-restored-etcd-leads-clients-to-another-workload.md): after a restore of etcd, a port led to its former workload
+- [10303](bug-10303-gateway-without-etcd-serves-the-old-owner-of-a-port.md): a gateway without etcd led a port to its former workload
+- [10304](bug-10304-failed-set-undoes-the-one-that-succeeded.md): a `set` that failed undid the one that succeeded
+- [10305](bug-10305-restored-etcd-keeps-old-claims.md): after a restore of etcd, two workloads got one address
+- [10306](bug-10306-force-brings-back-old-ports-and-settings.md): force brought back old ports and settings
+- [10307](bug-10307-proxied-client-is-taken-for-the-first-port.md): a balancer's client was taken for one of the first port
+- [10308](bug-10308-empty-hosts-look-new.md): `apply` served an empty workload under an absent one's name
+- [10309](bug-10309-upgrade-changes-a-connections-port.md): an upgrade changed a connection's port
+- [10310](bug-10310-etcd-writer-opens-a-private-port.md): whoever could write to etcd could open a private port
+- [10311](bug-10311-recover-is-refused-by-a-stale-claim.md): a stale claim kept `recover` from bringing a workload back
+- [10312](bug-10312-delete-leaves-an-address-claimed-for-good.md): a deleted workload kept an address for good
+- [10313](bug-10313-killed-set-port-keeps-the-old-port-claimed.md): a killed `set --port` left the old port claimed
+- [10314](bug-10314-failed-set-port-closes-every-client.md): a failed `set --port` left a restored server with no way in
+- [10315](bug-10315-restore-forgets-the-inner-port.md): a restore forgot the inner port
+- [10316](bug-10316-restored-etcd-brings-back-old-drains.md): a restore of etcd brought back old drains
+- [10401](bug-10401-archive-that-went-back-passes.md): a store that went back was taken over without force
+- [10402](bug-10402-old-site-that-was-down-is-not-paused.md): a forced take-over did not pause an old site that was down
+- [10403](bug-10403-paused-old-site-serves-again.md): a paused old site served again after two failovers
+- [10404](bug-10404-take-over-calls-a-serving-workload-halted.md): a forced take-over called a workload halted that served on
+- [10405](bug-10405-flaky-store-lets-two-sites-win.md): two sites won a take-over in a store that had been caught
+- [10406](bug-10406-handed-over-site-fights-for-its-address.md): a handed-over workload took its address back
+- [10501](bug-10501-resize-on-a-short-disk-cuts-the-archive.md): a resize on short disks cut a gap into a running archive
+- [10502](bug-10502-two-resizes-leave-moments-without-a-base.md): the moments between two resizes never got a base
+- [10503](bug-10503-gap-while-hosts-are-away.md): an archive got a gap for good while the hosts with its log were only away
+- [10504](bug-10504-power-cut-before-the-next-base.md): a power cut after a resize cost the moments between
+- [10505](bug-10505-trail-lacks-datagrams-and-dialled-addresses.md): the trail lacked a dial's address, and was silent about datagrams
+- [10601](bug-10601-moved-folder-counts-as-a-second-disk.md): a witness that moved to the other's disk counted as a second disk, for good
+- [10602](bug-10602-containers-hide-a-shared-disk.md): hosts in containers with their own boot ids put both witnesses on one disk
+- [10603](bug-10603-address-serves-on-after-a-proven-rollback.md): an address served on from an older history that a client had disproved
+- [10604](bug-10604-returning-host-exposes-no-rollback.md): a host that a forced opening left out named no loss when it returned
+- [10605](bug-10605-verify-passes-other-held-output.md): `verify` passed a standby whose held output had changed, and a client got it
+- [10606](bug-10606-disk-moved-online-counts-as-two.md): a volume that moved under a running host counted as its old disk
+- [10607](bug-10607-rollback-of-input-holds-every-client.md): a rollback of input alone holds an address's clients for 125 s
+- [10608](bug-10608-rollback-at-an-address-goes-unreported.md): a rollback at an address was not reported if its client had connected since
+- [10701](bug-10701-failed-create-drops-a-feeds-history.md): a failed `create` was undone though its feed had published
+- [10702](bug-10702-two-hosts-publish-at-a-switchover.md): at a switchover two hosts published at once
+- [10703](bug-10703-thawed-primary-publishes-old-news.md): a deposed primary that thawed published a datagram that was seconds old
+- [10704](bug-10704-dead-receiver-stops-all-datagrams.md): one receiver that was off stalled every destination
+- [10705](bug-10705-bad-request-drops-the-feeds-backlog.md): a bad request or a switchover silently dropped the datagrams that waited for the link
+- [10706](bug-10706-restart-drops-opening-datagrams.md): a restart dropped what the programs published as they ended and started
+- [10801](bug-10801-store-passes-a-stacks-guard.md): a store passed a stack's guard
+- [10802](bug-10802-restart-passes-a-load-in-another-thread.md): a restart passed a load that failed in another thread
+- [10803](bug-10803-restart-loses-its-time-zone.md): a restart lost the server's time zone
+- [10804](bug-10804-guest-computes-otherwise.md): a library's `--defsym` was dropped
+- [10805](bug-10805-more-silent-differences.md): five calls differed from Linux with no word
+- [10901](bug-10901-waiting-orders-trade-after-a-power-cut.md): orders of traders who had left traded after a power cut
+- [10902](bug-10902-news-calls-live-orders-canceled.md): a News said that a disconnect had canceled orders which were live
+- [10903](bug-10903-waiting-work-runs-in-one-callback-and-halts.md): one trader's valid Logons halted the matcher
+- [10904](bug-10904-orders-behind-a-resend-stop-the-book.md): orders that had waited behind a resend all traded in one callback
+- [10905](bug-10905-receipt-waits-behind-own-orders.md): a trader that answered every TestRequest was refused for fills without a receipt
+- [10906](bug-10906-search-of-a-million-fills.md): one trader's unconfirmed fills held up all others for 70 ms at a time
+- [11001](bug-11001-empty-list-inherits-the-default.md): an empty list in a fleet's file took the default
+- [11002](bug-11002-bad-readers-file-keeps-a-retired-secret.md): a bad readers' file kept a retired secret's links open
+- [11003](bug-11003-status-shows-the-stores-password.md): `status` showed a password in the store's endpoint
+- [11004](bug-11004-apply-misses-a-kept-variable.md): `apply` missed a variable that a server had kept
+- [11005](bug-11005-apply-passes-unnoted-variables.md): `apply` passed variables that it could not compare
+- [11101](bug-11101-one-burst-overloads-an-address-for-good.md): one short burst overloaded an address for good
+- [11102](bug-11102-full-parking-holds-the-guest.md): with 64 MiB parked, every outage held the guest for 125 s
+- [11103](bug-11103-backlog-holds-the-guest-after-an-outage.md): after an outage, 64 MiB of backlog deadlocked an address
+- [11104](bug-11104-failover-in-overload-waits-for-resends.md): a failover at an overloaded address silenced clients for seconds
+- [11105](bug-11105-overload-takes-the-hosts-memory.md): overload at an address grew its hosts by gigabytes
+- [11106](bug-11106-full-queue-wedges-a-connection.md): a packet that the successor's own queue dropped wedged a connection
+- [11107](bug-11107-upgrade-doubles-its-pause.md): at an address, clients waited twice the pause that `upgrade` reported
+- [11108](bug-11108-clients-wait-on-after-an-upgrade.md): after a long upgrade or a halt, an address's clients waited as long again
+- [11702](bug-11702-later-routing-rule-makes-address-deaf.md): a routing rule that came after ccr's made the address deaf
+- [11703](bug-11703-source-check-by-mark-makes-address-deaf.md): a host that checks sources by mark was deaf
+- [11704](bug-11704-masquerading-host-serves-no-new-client.md): a host that masquerades served no new client
+- [11705](bug-11705-taken-priority-passes-for-ready.md): a standby that could not attach its filter counted as ready
+- [11708](bug-11708-time-namespace-leaves-an-address-unclaimed.md): a host in a time namespace never answered for its address
+- [11709](bug-11709-changed-mac-strands-clients.md): a device whose MAC changed stranded every client
+- [11710](bug-11710-hosts-changed-address-is-not-served.md): a client whose address came to the primary's machine, or left it, was not served
+- [11712](bug-11712-source-routing-serves-no-routed-client.md): with source routing, no client behind a router could connect
+- [11811](bug-11811-address-takes-a-gateways-port.md): one client of an address kept a gateway from its port
+- [11901](bug-11901-short-wait-after-an-ack-halts.md): a crash 5 ms after an acknowledgement halted the server
+- [11902](bug-11902-crash-behind-spinners-halts.md): a crash behind a spinner that backs off, or behind six stages, halted the server
+- [11903](bug-11903-float-loop-passes-for-a-spin.md): a loop that counts with a `double` passed for a spin
+- [11904](bug-11904-follower-makes-a-hang-permanent.md): a hung request was committed for the sake of a follower or a close
+- [11905](bug-11905-deadlock-stays-protected.md): a deadlocked server answered nobody, and stayed `protected`
+- [11906](bug-11906-hang-under-a-lock-is-never-undone.md): a request that looped with a lock was not reported
+- [11907](bug-11907-bad-request-closes-its-whole-batch.md): one bad request closed half the clients of a server that reads at ticks
+- [11908](bug-11908-sleeping-request-stops-a-spinning-server.md): each request that slept stopped a server whose reader spins
+- [11909](bug-11909-calloc-loop-starves-all.md): a thread that looped over `calloc` kept clients waiting for 3.4 s
+- [13101](bug-13101-etcd-writer-rolls-a-workload-back.md): whoever could write to etcd could roll a workload back
+- [13102](bug-13102-moved-witness-counts-for-its-old-rack.md): a witness that moved into the primary's rack counted for its old one
+- [13103](bug-13103-rollback-across-a-term-passes-the-gateways.md): the gateways' last check missed a rollback that spanned a change of term
+- [13104](bug-13104-close-behind-a-shut-window-is-overtaken.md): after an outage, a close behind a shut window was overtaken
+- [13105](bug-13105-gateway-holds-a-close-through-an-outage.md): a gateway held a close through an outage, behind a few KB of input
+- [13106](bug-13106-restore-does-not-wait-for-a-new-gateway.md): a restored primary did not wait for a gateway that had had no client
+- [13107](bug-13107-wrapped-numbers-hold-a-guest.md): a client that had sent 2 GiB since a takeover held the guest for 125 s
+- [13108](bug-13108-linux-client-ignores-the-hastening.md): after an outage a plain Linux client was not hastened, and held all the others
+- [13201](bug-13201-dead-hosts-kernel-resets-routed-clients.md): a killed primary's kernel reset every routed IPv6 client
+- [13204](bug-13204-address-drops-the-rest-of-a-closed-reply.md): an address dropped the rest of a closed reply, though its client kept reading
+- [13206](bug-13206-clock-ahead-makes-a-flood-last.md): with a clock that was ahead, one crowd made a flood last for the whole offset
+- [13207](bug-13207-successor-leaves-a-window-shut.md): a successor did not reopen a shut window
+- [13301](bug-13301-restart-replaces-a-file-that-kept-its-time.md): a restart replaced the program's own file, if that had kept its time
+- [13302](bug-13302-restart-passes-a-load-after-a-wait.md): a restart passed a load that came after a sleep or a dial
+- [13303](bug-13303-take-over-cut-short-keeps-no-log.md): a take-over that was cut short kept no log for its archive
+- [13304](bug-13304-etcd-has-a-plain-hash-of-variables.md): etcd had a plain hash of a workload's variables
+- [13305](bug-13305-delete-leaves-crash-inputs.md): `delete` left clients' input on the hosts' disks
+- [13306](bug-13306-older-backup-replaces-a-newer-one.md): a slow backup replaced a newer one, and both exited with 0
+- [13307](bug-13307-apply-misses-a-file-that-cp-replaced.md): `apply` missed a file that `cp` had replaced
+- [13308](bug-13308-many-refusals-push-out-a-doubt.md): many refusals at a start pushed its doubts out
+- [13309](bug-13309-forced-restore-never-judges-the-load.md): a forced restore never judged the new program's load
+- [13310](bug-13310-cp-between-workloads-copies-nothing.md): `cp` from one workload to another wrote a local file
+- [13311](bug-13311-full-output-exits-with-0.md): commands exited with 0 though their output's disk was full
+- [13312](bug-13312-failed-signal-arrives-after-a-take-back.md): a signal that had failed killed the program at a take-back
+- [13313](bug-13313-apply-keeps-a-withdrawn-file.md): `apply` left a withdrawn file in a server
+- [13314](bug-13314-take-back-of-a-delete-ignores-a-claim.md): the take-back of a killed `delete` ignored another site's claim
+- [13315](bug-13315-restart-passes-a-load-that-resumes-after-a-dial.md): a restart passed a load that resumed after a dial
+- [13401](bug-13401-idle-thread-pool-is-called-holding.md): an idle pool of threads was `holding`
+- [13402](bug-13402-background-job-holds-every-reply.md): a background job held replies for 1.5 s
+- [13403](bug-13403-backup-under-a-locked-folder-never-ends.md): `flock FOLDER ccr backup` never ended
+- [13404](bug-13404-a-logging-thread-blocks-every-restart.md): a thread that logged kept a restart from ever ending
+- [13405](bug-13405-a-restart-times-out-the-new-programs-dial.md): a restart let the new program's dial time out
+- [13406](bug-13406-server-that-ticks-answers-a-tick-late.md): a server that reads at ticks answered a tick later
+- [13407](bug-13407-each-napping-thread-delays-every-reply.md): each napping thread added a nap to every reply
+- [13408](bug-13408-delayed-flush-holds-every-reply.md): a helper that sleeps holds every reply for its sleep (open)
+- [13409](bug-13409-standbys-death-makes-a-long-request-a-hang.md): a standby's death made a long request a hang
+- [13410](bug-13410-poll-with-a-timeout-switches-the-undo-off.md): a poll with a short timeout switched the undo off
+- [13411](bug-13411-wait-for-a-sleepers-lock-passes-for-a-deadlock.md): a wait for a sleeper's lock passed for a deadlock
+- [13501](bug-13501-ufw-drops-every-new-client.md): ufw drops every new client of an address
+- [13502](bug-13502-bridged-host-serves-no-client.md): a bridged host with a stateful firewall served no client
+- [13503](bug-13503-source-check-by-mark-stops-local-clients.md): a check of sources by mark stopped clients on the primary's machine
+- [13504](bug-13504-masquerading-host-cannot-dial.md): each dial timed out on a host that masquerades
+- [13505](bug-13505-firewall-drops-an-accepted-reconnection.md): a firewall dropped a client that had just been accepted
+- [13506](bug-13506-firewalls-refusal-is-swallowed.md): a firewall's refusal never reached the client
+- [13507](bug-13507-switchover-shuts-out-recent-ports.md): a switchover shut recent ports out for five minutes
+- [13508](bug-13508-lost-urgent-pointer.md): an urgent byte becomes input when the primary's machine dies
+- [13601](bug-13601-losing-set-address-stops-its-clients.md): the loser of two `set --address` stopped its clients for 5 s
+- [13602](bug-13602-restore-undoes-a-stopped-daemons-drain.md): a restore of etcd erased the drain of a stopped daemon
+- [13603](bug-13603-force-after-a-new-secret-brings-back-old-settings.md): after a change of the secret, force brought back old settings
+- [13604](bug-13604-deleted-workload-takes-its-port-back.md): a deleted workload held the port of a live one after a restore of etcd
+- [13605](bug-13605-etcd-fails-in-set-port-and-no-port-serves.md): no port served if etcd failed during `set --port`
+- [13606](bug-13606-old-commands-undo-of-a-drain-is-undone.md): a daemon wrote its drain back after 0.6.0 had undone it
+- [13607](bug-13607-old-primaries-let-two-workloads-take-one-address.md): primaries of 0.6.0 let two workloads take one address
+- [13701](bug-13701-a-restart-passed-a-long-load-from-a-mapping.md): a restart passed a long load from a mapping
+- [13702](bug-13702-a-long-load-timed-out-another-threads-dial.md): a long load timed out another thread's dial
+- [13703](bug-13703-a-store-passed-a-guard-that-mmap-made.md): a store passed a guard that mmap made
+- [13704](bug-13704-a-stray-store-changed-a-mapped-file.md): a stray store changed a mapped file
+- [13705](bug-13705-a-restart-passed-a-load-after-a-timed-wait.md): a restart passed a load after a timed wait
+- [13706](bug-13706-a-refused-cp-made-apply-restart-a-server.md): a refused cp made apply restart a server
+- [13707](bug-13707-apply-missed-a-files-new-mode.md): apply missed a file's new mode
+- [13708](bug-13708-a-restart-took-a-load-that-reads-the-clock-for-a-spin.md): a restart took a load that reads the clock for a spin
+- [13709](bug-13709-a-library-with-older-names-was-refused.md): a library with older names was refused
+- [13901](bug-13901-second-fault-hides-a-rollback.md): a rollback that a client proved was served on, if the restored primary was replaced first
+- [13902](bug-13902-handed-over-site-still-publishes.md): a site that had been handed over went on publishing beside the new one
+- [13903](bug-13903-halt-strands-released-datagrams.md): a halt stranded released datagrams, with no event
+- [14001](bug-14001-given-up-thread-holds-every-epoch.md): a thread that had been given up held every epoch for 1.5 s
+- [14002](bug-14002-outline-fails-its-outputs-checksum.md): a merge took sound output for damaged, and gave up its witness
+- [14201](bug-14201-forged-name-deletes-anothers-workload.md): a forged record could get another workload deleted
+- [14202](bug-14202-force-from-memory-keeps-an-old-address.md): after force, a copy in memory served its old address
+- [14203](bug-14203-undoing-a-drain-fails-at-once.md): `drain --undo` said that a gateway could not reach a primary
+- [14301](bug-14301-empty-witness-stamps-an-old-moment-with-now.md): a run from a replaced witness with no log began with a moment of now
+- [14601](bug-14601-primary-gives-way-while-its-filter-loads.md): on a busy host, a new primary gave way while its filter was being loaded
