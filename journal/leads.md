@@ -90,3 +90,29 @@ None of these has been shown to lose a reply or to give a wrong one. Each goes o
 - The matcher can lose reports other than fills when its history wraps. It says so in a News. Keeping them as it keeps fills has not been tried.
 - After an outage, a close can still be overtaken if several clients of an address each have over 256 KiB waiting, or one has over 8 MiB at a gateway.
 - If all witnesses are replaced at once, and the primary's host restarts before an archiver has read the entries before their logs, the archive gets a named gap.
+
+### From model testers of the fixes
+
+By reading, unless one says that it was seen. Those that could lose data or answer wrongly come first.
+
+- `cp` over a given file that the program has open, and has not yet changed, needs no force. Later writes go to the unlinked file.
+- `cp` out of a guest truncates its target first, and never syncs it.
+- `ccr archive A B` runs on if B is refused, and `status --check` passes with no archive of it. A workload that is deleted within a second of its creation is not yet enlisted by `--all`.
+- Hosts that were cloned with their `notary` file leave a workload one notary. Hosts' entries, drains and floors in etcd have no proof.
+- `apply --upgrade` reads unsealed records, so it might give a forged one a proof.
+- A failed `delete` resumes its workload without looking for a claim. A stale host can erase the claim of an archive that was begun anew at an old URL.
+- An heir that fails after its term has begun shares its publisher with the old copy, which might send its unreleased datagrams.
+- A clock step could make containers on one disk count as two.
+- A restart does not see a load that resumes from an event loop or a long sleep, once the program listens and has read a file. Seen: memcached with `-e` restarts with no keys, since it saves only on USR1.
+- A restart whose new program listens on another inner port is `protected`, and closes every client.
+- Seen once: a banned client got in by the conntrack entry of its recalled SYN. Seen: conntrack zones hang a local client.
+- Just after a power cut, two forged ACKs for a silent peer halt an address, since no sequence number is checked.
+- With one secret, a forced take-over from a copy of an archive halts production.
+- An interrupted `recover --force` may leave `protected` standing, though no swap can be sealed.
+- A first record with no proof and no signature cannot be cleared. A deleted workload that a restored etcd lists stays until `ccr delete ID`.
+- Seen: SIGTERM or `--take-over` of the primary's host drops a backlog of datagrams, with an event.
+- Seen: a client that resets and reconnects at once from the same port sometimes waits 1 s.
+- Seen: a thread that reads a peer's answer, unlocks a mutex and sleeps keeps a client that waited for that mutex waiting too.
+- A server's loose ends are kept for 256 threads and 256 clients. More are dropped with no event.
+- The audit does not read a filled gap. Eight stalled readers may take all of a host's slots for the read-only secret.
+- `bench/harness/counting.py` counts a connection as dropped after 2 s with no answer, which probably explains `test_set`'s one failure.
