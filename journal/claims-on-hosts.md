@@ -21,6 +21,12 @@ The options were weighed by reasoning, and only the last was built.
 
 That last failure is the safe one, and a second take-back ends it.
 
+A model tester then broke this in four ways (bugs 13801 to 13803, and 13805). Now every take-over tells the old hosts, and a take-back reads every archive and every ledger in reach. It ends each claim under that claim's own URL, and no ending is forgotten.
+
+Letting a take-back use any listed archive for a halt whose URL is not listed was rejected: after `--forget` of the archive with the claim, both sites would serve.
+
+Counts of different archives cannot be compared, yet a claim under an unknown URL must be. It is held against the highest, so a lower one passes. And a failed take-over from an archive that was begun anew at an old URL can look like a store that has gone back. The take-back then refuses, and the workload needs a take-over by force. An identity for each archive would end both.
+
 ## Two winners
 
 A mark helps only once a store has been caught. Bidding before the claim would let a dead bidder block all others. So only a winner writes an object of its own, and then lists them. That needs a store whose listings show finished writes, and no conditional write.

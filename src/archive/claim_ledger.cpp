@@ -10,29 +10,23 @@ namespace ccr::archive {
 CCR_JSON_FIELDS(ClaimNews, url, claims, is_replaced)
 
 // A claim from the store counts even with a lower number, since that may have gone back, or been begun anew.
+// It then keeps the higher one, or the next trade would end it.
 bool ClaimLedger::note(const ClaimNews& news, Source source) {
   const auto found = known_.find(news.url);
   const ClaimNews known = found != known_.end() ? found->second : ClaimNews{news.url};
   const bool is_later = std::tie(news.claims, news.is_replaced) > std::tie(known.claims, known.is_replaced);
   if (!is_later && !(news.is_replaced && !known.is_replaced && source == Source::kStore)) return false;
-  known_[news.url] = news;
+  known_[news.url] = {news.url, std::max(news.claims, known.claims), news.is_replaced};
   return true;
-}
-
-bool ClaimLedger::forget_all_but(const protocol::Record& record) {
-  return std::erase_if(known_, [&](const auto& one) {
-           const auto& [url, news] = one;
-           return !news.is_replaced && !is_enlisted(record, url) && record.handed_over.empty() &&
-                  record.version != 0;
-         }) > 0;
 }
 
 // Another site may reach the same store by another URL.
 std::string ClaimLedger::halt_for(const protocol::Record& record) const {
   for (const auto& [url, news] : known_) {
     if (!news.is_replaced) continue;
-    const std::string& own = record.archives.size() == 1 ? record.archives.front().url : url;
-    const auto later = known_.find(own);
+    const std::string& own =
+        record.archives.empty() || is_enlisted(record, url) ? url : record.archives.front().url;
+    const auto later = known_.find(record.archives.size() == 1 ? own : url);
     if (later == known_.end() || later->second.is_replaced || later->second.claims <= news.claims) return own;
   }
   return "";

@@ -26,9 +26,7 @@ class ClaimLedger {
     kHost,
   };
 
-  // These two return whether anything has changed.
-  bool note(const ClaimNews& news, Source source);
-  bool forget_all_but(const protocol::Record& record);  // ended claims, since a new archive counts anew
+  bool note(const ClaimNews& news, Source source);  // returns whether anything has changed
 
   // The archive for which that record must be halted, as the record knows it. Empty if there is none.
   std::string halt_for(const protocol::Record& record) const;

@@ -33,26 +33,41 @@ Result<Addresses> last_contacts(const Archive& archive, protocol::WorkloadId wor
 
 using Copies = std::vector<control::CopyReport>;
 
-// Tells each host the news, if there is any, and returns the copies of those that answer.
+struct Answers {
+  Copies copies;
+  std::vector<ClaimNews> news;
+
+  std::vector<ClaimNews> open_claims() const {
+    ClaimLedger ledger;
+    for (const ClaimNews& one : news) ledger.note(one, ClaimLedger::Source::kHost);
+    std::vector<ClaimNews> open = ledger.all();
+    std::erase_if(open, std::not_fn(&ClaimNews::is_replaced));
+    return open;
+  }
+};
+
+// Tells each host the news, if there is any, and returns what those that answer have.
 class Messenger {
  public:
-  Messenger(const net::Security& security, std::optional<ClaimNews> news, std::stop_token stop)
+  Messenger(const net::Security& security, std::vector<ClaimNews> news, std::stop_token stop)
       : security_(security), news_(std::move(news)), stop_(std::move(stop)) {}
 
   // The workload may have moved since, so it goes on to the hosts that those name.
-  Result<Copies> visit(protocol::WorkloadId workload, Addresses next) const {
-    Copies all;
+  Result<Answers> visit(protocol::WorkloadId workload, Addresses next) const {
+    Answers all;
     for (Addresses seen; !next.empty();
          std::erase_if(next, [&](const auto& one) { return seen.contains(one); })) {
-      std::vector<std::future<Copies>> answers;
+      std::vector<std::future<Answers>> answers;
       for (const std::string& address : std::exchange(next, {})) {
         seen.insert(address);
         answers.push_back(CCR_TRY(start_async([=, this] { return visit_host(workload, address); })));
       }
-      for (std::future<Copies>& answer : answers) {
-        for (control::CopyReport& copy : answer.get()) {
+      for (std::future<Answers>& answer : answers) {
+        Answers host = answer.get();
+        std::ranges::move(host.news, std::back_inserter(all.news));
+        for (control::CopyReport& copy : host.copies) {
           next.merge(contacts_in(copy.record));
-          all.push_back(std::move(copy));
+          all.copies.push_back(std::move(copy));
         }
       }
     }
@@ -60,22 +75,30 @@ class Messenger {
   }
 
  private:
-  Copies visit_host(protocol::WorkloadId workload, const std::string& address) const {
+  Answers visit_host(protocol::WorkloadId workload, const std::string& address) const {
     const Result<control::HostReport> report = control::Client(security_, address, stop_).report(workload);
     if (!report) return {};
-    if (!news_ || Feed(security_, {.address = address}, "").trade_claims(workload, {*news_}, true))
-      return report->copies;
+    const Result<std::vector<ClaimNews>> known =
+        Feed(security_, {.address = address}, "").trade_claims(workload, news_, true);
+    if (known || news_.empty()) return {report->copies, known.value_or(std::vector<ClaimNews>())};
     for (const control::CopyReport& copy : report->copies) {  // as 0.6.0 takes it
-      const ArchiverState state{.claims = news_->claims, .is_replaced = news_->is_replaced};
-      std::ignore = Feed(security_, copy.member, news_->url).report(state);
+      const ClaimNews& last = news_.back();
+      std::ignore = Feed(security_, copy.member, last.url)
+                        .report({.claims = last.claims, .is_replaced = last.is_replaced});
     }
-    return report->copies;
+    return {report->copies, {}};
   }
 
   const net::Security& security_;
-  const std::optional<ClaimNews> news_;
+  const std::vector<ClaimNews> news_;
   const std::stop_token stop_;
 };
+
+Addresses all_contacts(const Archive& archive, const protocol::Record& record) {
+  Addresses addresses = last_contacts(archive, record.spec.id).value_or(Addresses());
+  addresses.merge(contacts_in(record));
+  return addresses;
+}
 
 }  // namespace
 
@@ -97,22 +120,30 @@ Result<> store_contacts(const Archive& archive, const protocol::Record& record) 
 Result<> tell_former_owners(const Archive& archive, const net::Security& security,
                             const std::stop_token& stop) {
   const LogHeader last = CCR_TRY(archive.last_readable()).header;
-  const Messenger messenger(security, ClaimNews{archive.url(), last.claims, true}, stop);
+  const Messenger messenger(security, {ClaimNews{archive.url(), last.claims, true}}, stop);
   Result<> outcome;
   for (const protocol::WorkloadId workload : last.former_owners) {
     if (workload == last.owner) continue;
-    const Result<Copies> told =
+    const Result<Answers> told =
         last_contacts(archive, workload).and_then(std::bind_front(&Messenger::visit, &messenger, workload));
     if (outcome && !told) outcome = tl::unexpected(told.error());
   }
   return outcome;
 }
 
+Result<std::vector<ClaimNews>> ask_after_claims(const Archive& archive, const net::Security& security,
+                                                const protocol::Record& record) {
+  return Messenger(security, {}, {})
+      .visit(record.spec.id, all_contacts(archive, record))
+      .map(&Answers::open_claims);
+}
+
+// Each ends under its own URL, which may be another site's for this store, or another archive's.
 Result<> tell_of_take_back(const Archive& archive, const net::Security& security,
-                           const protocol::Record& record, uint64_t claims) {
-  Addresses addresses = last_contacts(archive, record.spec.id).value_or(Addresses());
-  addresses.merge(contacts_in(record));
-  CCR_TRY(Messenger(security, ClaimNews{archive.url(), claims}, {}).visit(record.spec.id, addresses));
+                           const protocol::Record& record, uint64_t claims, std::vector<ClaimNews> ended) {
+  for (ClaimNews& one : ended) one = {one.url, one.claims + 1};
+  ended.push_back({archive.url(), claims});
+  CCR_TRY(Messenger(security, std::move(ended), {}).visit(record.spec.id, all_contacts(archive, record)));
   return {};
 }
 
@@ -138,8 +169,10 @@ Mark judge_mark(const LogHeader& mark, const Copies& copies) {
 Result<Mark> ask_after_mark(const Archive& archive, const LogHeader& mark, const net::Security& security,
                             const std::stop_token& stop) {
   const Addresses addresses = CCR_TRY(last_contacts(archive, mark.workload));
-  const Copies copies = CCR_TRY(Messenger(security, std::nullopt, stop).visit(mark.workload, addresses));
-  return judge_mark(mark, copies);
+  const Answers answers = CCR_TRY(Messenger(security, {}, stop).visit(mark.workload, addresses));
+  const auto is_lost_by_store = [&](const ClaimNews& claim) { return claim.claims > mark.claims; };
+  if (std::ranges::any_of(answers.open_claims(), is_lost_by_store)) return Mark::kHasEnded;
+  return judge_mark(mark, answers.copies);
 }
 
 }  // namespace ccr::archive

@@ -1,5 +1,7 @@
 #include "archive/hand_over.h"
 
+#include <ranges>
+
 #include "archive/archiver.h"
 #include "archive/claim.h"
 #include "archive/contacts.h"
@@ -14,13 +16,59 @@ constexpr Duration kProblemLimit = 30s;
 
 tl::unexpected<Error> was_taken_back() { return fail("it was taken back meanwhile"); }
 
+Result<LogHeader> read_end(const protocol::Record& record, const protocol::ArchiveNote& note,
+                           const std::optional<Key>& key) {
+  const Result<Archive> archive = Archive::open(note.url, key, Archive::IfAbsent::kFail, {});
+  if (!archive && archive.error().code == ENOENT && !note.has_begun) return LogHeader{};
+  if (!archive) return tl::unexpected(archive.error());
+  LogHeader last = CCR_TRY(archive->last_to_follow()).header;
+  if (last.number == 0) CCR_TRY(check_may_begin(record, note.url));
+  return last;
+}
+
+// A claim may be in another archive, or only on the hosts, if a store has gone back. Returns those that the
+// hosts know and that were given back.
+Result<std::vector<ClaimNews>> check_unclaimed_elsewhere(const Site& site, const Archive& archive,
+                                                         const LogHeader& last,
+                                                         const protocol::Record& record,
+                                                         const std::optional<Key>& key) {
+  std::map<std::string, uint64_t> counts{{archive.url(), last.claims}};
+  for (const protocol::ArchiveNote& note : record.archives) {
+    if (note.url == archive.url()) continue;
+    Result<LogHeader> end = read_end(record, note, key);
+    if (!end && key)
+      end =
+          read_end(record, note, std::nullopt).map_error([&](const Error& /*plain*/) { return end.error(); });
+    if (!end) {
+      return fail(
+          "cannot tell whether another site has claimed {}: {}; if none has, give that up with --forget",
+          note.url, end.error().message);
+    }
+    if (standing_of(record, *end) == Standing::kReplaced)
+      return fail("another site has taken it over from {}", note.url);
+    counts[note.url] = end->claims;
+  }
+  const uint64_t highest = std::ranges::max(std::views::values(counts));
+  std::vector<ClaimNews> known = CCR_TRY(ask_after_claims(archive, site.security, record));
+  for (const ClaimNews& one : known) {
+    if (one.claims > (counts.contains(one.url) ? counts.at(one.url) : highest))
+      return fail("its hosts say that another site has taken it over from {}, which no archive shows now",
+                  one.url);
+  }
+  return known;
+}
+
 // Its archive has no mark to end, but another site may have taken it over by force meanwhile.
-Result<> undo_deletion(const Site& site, const Archive& archive, const protocol::Record& record) {
+Result<> undo_deletion(const Site& site, const Archive& archive, const protocol::Record& record,
+                       const std::optional<Key>& key) {
   if (record.archives.empty()) return resume(site, record);
   if (!is_enlisted(record, archive.url())) return fail("it has no archive at {}", archive.url());
   const LogHeader last = CCR_TRY(archive.last_to_follow()).header;
   if (last.number == 0) CCR_TRY(check_may_begin(record, archive.url()));
-  if (standing_of(record, last) != Standing::kReplaced) return resume(site, record);
+  if (standing_of(record, last) != Standing::kReplaced) {
+    CCR_TRY(check_unclaimed_elsewhere(site, archive, last, record, key));
+    return resume(site, record);
+  }
   CCR_TRY(suspend(site, record.spec, archive.url(), Cause::kClaim));
   return fail("another site has taken it over");
 }
@@ -141,15 +189,17 @@ Result<Moment> hand_over(const Site& site, const Archive& archive, const protoco
   return HandOver(site, archive, record, stop).run(claims);
 }
 
-Result<> take_back(const Site& site, const Archive& archive, const protocol::Record& record) {
+Result<> take_back(const Site& site, const Archive& archive, const protocol::Record& record,
+                   const std::optional<Key>& key) {
   if (record.handed_over.empty()) return fail("it is not handed over");
-  if (record.is_being_deleted()) return undo_deletion(site, archive, record);
+  if (record.is_being_deleted()) return undo_deletion(site, archive, record, key);
   if (!is_halted_for(record, archive.url())) return fail("{}", record.why_suspended());
   const LogObject last = CCR_TRY(archive.last_to_follow());
   if (last.header.number == 0) return fail("there is no archive at {}", archive.url());
   if (last.header.owner != record.spec.id) return fail("another site has taken it over");
+  std::vector<ClaimNews> ended = CCR_TRY(check_unclaimed_elsewhere(site, archive, last.header, record, key));
   const LogHeader won = CCR_TRY(claim(archive, last, record.spec.id));
-  CCR_TRY(tell_of_take_back(archive, site.security, record, won.claims));
+  CCR_TRY(tell_of_take_back(archive, site.security, record, won.claims, std::move(ended)));
   return resume(site, record);
 }
 

@@ -11,6 +11,7 @@ namespace ccr::archive {
 Result<Moment> hand_over(const Site& site, const Archive& archive, const protocol::Record& record,
                          const std::stop_token& stop);
 // Lets it serve again, unless another site has claimed it.
-Result<> take_back(const Site& site, const Archive& archive, const protocol::Record& record);
+Result<> take_back(const Site& site, const Archive& archive, const protocol::Record& record,
+                   const std::optional<Key>& key);
 
 }  // namespace ccr::archive

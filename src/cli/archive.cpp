@@ -251,7 +251,7 @@ class ArchiveCommand : public ClusterCommand {
 
   Result<std::string> take_back(const Cluster& cluster, const Record& record) const {
     const Archive archive = CCR_TRY(open(record));
-    CCR_TRY(archive::take_back(site_of(cluster), archive, record));
+    CCR_TRY(archive::take_back(site_of(cluster), archive, record, key_));
     return "taken back from " + archive.url();
   }
 

@@ -96,12 +96,11 @@ class ArchiveOrigin final : public Origin {
     claimant_ = made;
     const archive::Moment last = CCR_TRY(archive::claim(archive_, last_, made.id, is_forced_)).moment;
     // This waits for hosts that are most likely gone, and must end even if the take-over is cut short.
-    if (is_forced_) {
-      telling_ = CCR_TRY(start_async([this] {
-        return archive_.uninterruptible().and_then(
-            [&](const Archive& archive) { return tell_former_owners(archive, cluster_.security, {}); });
-      }));
-    }
+    // Those of a hand-over must hear too, or they would vouch for it again once the store has gone back.
+    telling_ = CCR_TRY(start_async([this] {
+      return archive_.uninterruptible().and_then(
+          [&](const Archive& archive) { return tell_former_owners(archive, cluster_.security, {}); });
+    }));
     if (is_forced_ && predecessor_) halt_predecessor();
     if (last.object == last_.header.moment.object) return {};
     if (!last_.header.is_handed_over && !predecessor_)
@@ -177,9 +176,13 @@ class ArchiveOrigin final : public Origin {
 // Returns whether that hand-over may stand.
 Result<bool> check_mark(const Cluster& cluster, const Archive& archive, const LogHeader& last) {
   const archive::Mark mark = CCR_TRY(ask_after_mark(archive, last, cluster.security, cluster.stop));
-  if (mark == archive::Mark::kHasEnded)
+  if (mark == archive::Mark::kStands) return true;
+  if (mark == archive::Mark::kHasEnded) {
+    if (CCR_TRY(archive.last()).header.claims != last.claims)
+      return fail("another site has just claimed {}", archive.url());
     note("warning: its hosts say that it has served since its hand-over, so the store has gone back");
-  if (mark != archive::Mark::kUnknown) return mark == archive::Mark::kStands;
+    return false;
+  }
   const Duration age = std::chrono::system_clock::now().time_since_epoch() - last.end_time() * 1us;
   note(
       fmt::format("it was handed over {} ago, and its old hosts cannot be asked; if it was taken back and "

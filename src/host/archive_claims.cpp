@@ -144,7 +144,6 @@ void ArchiveClaims::tend(WorkloadId workload, Copies& copies, bool may_ask_etcd)
     ledgers_.erase(workload);
     return on_change();
   }
-  if (const std::scoped_lock lock(mutex_); ledgers_[workload].forget_all_but(*latest)) on_change();
   if (!latest->handed_over.empty() || halt_for(*latest).empty()) return;
   for (const protocol::Member& member : latest->members()) {
     if (member.id != 0 && member.host != services_.options.name) std::ignore = trade_with(member, workload);

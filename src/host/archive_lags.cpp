@@ -25,6 +25,12 @@ void ArchiveLags::note(protocol::WorkloadId workload, const std::string& url,
                        const archive::ArchiverState& state, Time made, Time now) {
   const std::scoped_lock lock(mutex_);
   Lag& known = find(workload, url, now);
+  // One of 0.6.0 follows its twin past a gap, and would let the witnesses go that can fill it.
+  if (!state.lacks && !known.lacks.empty() && !state.is_broken) {
+    known.heard = now;
+    if (known.problem.empty()) known.problem = "it has gaps, which its archiver does not know of";
+    return;
+  }
   if (state.lag_us) known.safe_until = std::max(known.safe_until, std::optional(made - *state.lag_us * 1us));
   if (state.conversion) known.conversion = state.conversion;
   if (state.lag_us && state.problem.empty()) known.heard_well = now;

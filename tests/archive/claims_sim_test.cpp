@@ -112,6 +112,15 @@ TEST(Ledger, AClaimCountsUnderAnotherUrlAndInAnArchiveBegunAnew) {
   EXPECT_EQ(ledger.halt_for(record), "");
   ledger.note({"/east", 1, true}, Source::kStore);
   EXPECT_EQ(ledger.halt_for(record), "/east");
+  ledger.note({"/east", 3, false}, Source::kHost);  // which has not heard of that
+  EXPECT_EQ(ledger.halt_for(record), "/east");
+}
+
+// Bug 13801.
+TEST(Ledger, AHaltNamesAnArchiveThatThisSiteCanTakeBack) {
+  ClaimLedger ledger;
+  ledger.note({"/west", 1, true}, Source::kStore);
+  EXPECT_EQ(ledger.halt_for({.archives = {{"/east"}, {"/second"}}}), "/east");
 }
 
 // Bug 10401.

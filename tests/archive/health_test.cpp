@@ -157,6 +157,17 @@ TEST_F(Health, AHostCountsOnFromTheLastReportAndIsLateWithoutAny) {
   EXPECT_EQ(report(Time(2500ms)).lag_us, 1'500'100U);
 }
 
+// Bug 13804.
+TEST_F(Health, ATwinThatKnowsOfNoGapsCannotVouchForOne) {
+  const protocol::GenerationId generation = generation_of(record_);
+  tell({.problem = "away", .generation = generation, .end = 5, .lacks = "a gap"}, Time(50s));
+  tell({.lag_us = 0, .generation = generation, .end = 9}, Time(51s));
+  EXPECT_EQ(lags_.archived_through(record_, Time(51s)), 5U);
+  EXPECT_EQ(report(Time(51s)).problem, "away");
+  tell({.lag_us = 0, .generation = generation, .end = 9, .lacks = ""}, Time(52s));
+  EXPECT_EQ(lags_.archived_through(record_, Time(52s)), 9U);
+}
+
 TEST_F(Health, ATwinThatKnowsLessTakesNothingBack) {
   tell({.lag_us = 0}, Time(50s));
   tell({.lag_us = 40'000'000, .problem = "cut off"}, Time(50s));

@@ -219,6 +219,39 @@ def test_a_claim_outlasts_the_hosts_that_were_told_of_it(scope, binaries, tmp_pa
     wait_for("the halt", lambda: "handed over" in outcome(status).stdout, 60)
 
 
+def test_hosts_remember_a_hand_over_that_was_used(scope, binaries, tmp_path, cluster):
+    """Bug 13802."""
+    west = Site(scope, binaries, tmp_path / "west", "--secret-file", cluster.control.secret_file)
+    vault, snapshot = tmp_path / "vault", tmp_path / "snapshot"
+    create(cluster, "kv", binaries / "ccr-kv")
+    archive = cluster.control.command("archive", "kv", "--to", vault)
+    run([*archive, "--hand-over"])
+    run(["cp", "-a", vault, snapshot])
+    take_over = "--from", vault / "kv", "--take-over"
+    run(west.control.command("create", "kv", "--port", west.workload_ports[0], *take_over))
+    vault.rename(tmp_path / "lost")
+    snapshot.rename(vault)
+    with pytest.raises(Failure, match="needs --force"):
+        run(cluster.control.command("create", "back", "--port", cluster.workload_ports[1], *take_over))
+    with pytest.raises(Failure, match="another site has taken it over"):
+        run([*archive, "--take-back"])
+
+
+def test_a_take_back_reads_every_archive(scope, binaries, tmp_path, cluster):
+    """Bug 13805."""
+    west = Site(scope, binaries, tmp_path / "west")
+    create(cluster, "kv", binaries / "ccr-kv")
+    archiver = start_archiver(scope, cluster, tmp_path, "kv", "--to", tmp_path / "second")
+    await_archive(cluster)
+    archiver.kill()
+    archive = cluster.control.command("archive", "kv", "--to", tmp_path / "first")
+    run([*archive, "--hand-over"])
+    second = "--from", tmp_path / "second/kv"
+    run(west.control.command("create", "kv", "--port", west.workload_ports[0], *second, *BY_FORCE))
+    with pytest.raises(Failure, match="another site has taken it over from .*second"):
+        run([*archive, "--take-back"])
+
+
 def test_a_take_over_asks_the_old_hosts_whether_the_mark_stands(scope, binaries, tmp_path, cluster):
     """Bugs 10401 and 13303."""
     west = Site(scope, binaries, tmp_path / "west", "--secret-file", cluster.control.secret_file)
