@@ -136,9 +136,14 @@ It must ask something that did not go back with the store.
 | The hand-over prints a token, which the take-over needs | It moves the check to the operator, who may pass the old token as well as the old store. The mark's age, which is now printed, tells the same |
 | A take-back removes an object that the take-over needs | A rollback brings it back |
 | Copies of the newest objects, or a second store | They go back together, or it is [a second archive](../docs/archive.md#keeping-one), which one may keep already |
-| Refuse whenever the hosts cannot be asked | Two sites with their own secrets could move only by force, which would then mean nothing |
+| Refuse whenever the hosts cannot be asked | Two sites with their own secrets could move only by force. That is safe, and was rejected for its price |
+| The new site writes a random number to the store, and the old site echoes it in a fresh mark | **Not built.** No rollback can contain that echo, and it needs no shared secret. The old site must run, as it does in a planned move |
+| A mark expires, and a take-back waits that out | **Not built.** It needs bounded clocks, and covers only a take-back |
 
-A plain restore names its moment, and promises no more. What is left is a take-over whose old hosts cannot be asked, and `tests/open_bugs` has its script.
+A plain restore names its moment, and promises no more.
+
+**What the argument does not show** is that no fix exists. It holds only for a reader that has nothing but the store. A second reader found the last two designs, and a case with every host in reach: [bug 13802](bugs/bug-13802-hosts-vouch-for-a-used-hand-over.md).
+What is left is a take-over whose old hosts cannot be asked, or never heard that another site used the hand-over. Its fix is not built, and `tests/open_bugs` has a script for the first case.
 
 ## 606: disks that are one behind a hypervisor
 
