@@ -147,7 +147,7 @@ What is left is a take-over whose old hosts cannot be asked, or never heard that
 
 ## 606: disks that are one behind a hypervisor
 
-**The argument.** A guest kernel sees only what the hypervisor answers. Take a cluster whose two virtual disks are two files on two drives, and move one file to the other's drive while both machines are paused. Every byte that either kernel can read is the same, and a hypervisor may delay any answer. So for each run on two drives there is a run on one that no program can tell from it. ccr must release replies in the first, and so does in the second. A RAID controller or a storage network is the same case.
+**The argument.** A guest kernel sees only what the hypervisor answers. Take a cluster whose two virtual disks are two files on two drives, and move one file to the other's drive while both machines are paused. Every byte that either kernel can read is the same, and a hypervisor may delay any answer. So for each run on two drives there is a run on one that no program can tell from it. ccr must release replies in the first, and so does in the second. A RAID controller is the same case, and so are different volumes of a storage network on one hidden drive. One export or volume that two machines mount is not: they could see that, and it is [open](leads.md#found-by-reading).
 
 | Attempt | Verdict |
 |---|---|
@@ -170,7 +170,7 @@ The argument left out containers, whose kernel does know. That was [bug 10602](b
 | Run the guest on the standby too, and compare the output | That would close it, and is another design: it needs deterministic guests, and the standby's host would need twenty guests' cores |
 | Keep each word twice, and compare at each load | That is what error-correcting memory does, with no cost in time. The manual demands it |
 
-These were reasoned, and not built. The argument left out bytes that ccr itself holds and no guest computes with. Those now have checksums ([bug 10605](bugs/bug-10605-verify-passes-other-held-output.md)).
+These were reasoned, and not built. The argument holds only for words that a guest loads, and not for bytes that ccr itself holds. A checkpoint's output and parked input now have checksums ([bug 10605](bugs/bug-10605-verify-passes-other-held-output.md)). Queued datagrams, a gateway's buffers and a live connection's own output have none, and are [open](leads.md#found-by-reading).
 
 ## 13508: an urgent byte whose pointer was lost
 
