@@ -42,5 +42,5 @@ With 300 clients of 30 kB, it served 5,000 requests a second in full, and 4,900 
 - Silence in a failover is the takeover plus rounds of the line. Rounds of 300 ms gave 1.6 to 2.1 s. With 4,500 greedy clients, silences reach 7 s with no fault.
 - The bound is not one number: standing windows and 64 MiB of parking come on top of the budget.
 - A loan ends by shrinking a window, which RFC 9293 discourages, though it requires a peer to bear it. Only Linux and the model were tried.
-- Among many connections, a large message takes one more round trip.
+- Among many connections, a large message takes one more round trip. That broke a fixed wait after an outage (bug 15103), and a successor's narrow probe hid flights (bug 15102).
 - Where commits usually take far longer than the quickest, the budget stays near its least. Before tuning, a link of 50 Mbit/s kept 76% of its best. Far replicas, slow disks and fixed epochs were not measured.

@@ -147,7 +147,8 @@ class Clients {
   std::deque<ConnectionId> unreleased_opens_;
   Replies replies_;
   uint64_t total_backlog_ = 0;
-  Time next_look_for_ends_ = Time::max();  // while there is no primary
+  Time next_look_for_ends_ = Time::max();    // while there is no primary
+  Time awaits_standby_until_ = Time::max();  // likewise
   Bytes read_buffer_ = Bytes(kMaxEventData);
   protocol::Spec spec_;  // whose ports it serves
   Listeners listeners_;

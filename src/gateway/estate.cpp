@@ -13,8 +13,9 @@ namespace ccr::gateway {
 namespace {
 
 constexpr uint64_t kMagic = 0x7461747365726363;  // "ccrestat"
-constexpr uint64_t kVersion = 3;
-constexpr uint64_t kVersionWithoutNotaries = 2;  // which 0.4.0 reads
+constexpr uint64_t kVersion = 4;
+constexpr uint64_t kVersionWithoutReadAhead = 3;  // which 0.6.0 reads. It takes held input for one event
+constexpr uint64_t kVersionWithoutNotaries = 2;   // which 0.4.0 reads
 constexpr uint64_t kMaxIndexBytes = 256 * kMiB;
 constexpr size_t kInlineBelow = 4 * kKiB;  // larger pieces are not copied twice
 
@@ -78,8 +79,11 @@ Result<Estate> decode(Decoder& from) {
 }
 
 uint64_t version_for(const Estate& estate) {
-  if (std::ranges::count(estate.clients, Dial::kAwaitingHeader, &ClientState::dial) > 0) return kVersion;
-  return estate.stream.record.has_notaries() ? kVersion : kVersionWithoutNotaries;
+  const auto was_read_ahead = [](const ClientState& one) { return one.held_input.size() > kMaxEventData; };
+  if (std::ranges::any_of(estate.clients, was_read_ahead)) return kVersion;
+  if (std::ranges::count(estate.clients, Dial::kAwaitingHeader, &ClientState::dial) > 0)
+    return kVersionWithoutReadAhead;
+  return estate.stream.record.has_notaries() ? kVersionWithoutReadAhead : kVersionWithoutNotaries;
 }
 
 }  // namespace

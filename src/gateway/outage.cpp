@@ -5,7 +5,10 @@
 namespace ccr::gateway {
 namespace {
 
-constexpr Duration kOutageAfter = 300ms;  // a failover is over by then, and its clients keep their turns
+// In a failover clients keep their turns. That is no outage, if a standby takes over within 2 s.
+constexpr Duration kOutageAfter = 300ms;
+constexpr Duration kOutageDespiteStandby = 800ms;  // the silence may have begun 700 ms earlier
+constexpr Duration kTimeToAnswer = 100ms;          // for the standby
 constexpr Duration kLookInterval = 10ms;
 constexpr uint64_t kMostHeldOfOne = 8 * kMiB;  // Linux's send buffer grows to 4
 constexpr uint64_t kMostHeldOfAll = 24 * kMiB;
@@ -14,9 +17,13 @@ constexpr uint64_t kMostUnreleased = 28 * kMiB;  // a primary takes 32
 }  // namespace
 
 void Clients::look_for_ends(Time now) {
-  if (stream_.connected()) return void(next_look_for_ends_ = Time::max());
+  if (stream_.connected()) return void(next_look_for_ends_ = awaits_standby_until_ = Time::max());
   next_look_for_ends_ = std::min(next_look_for_ends_, now + kOutageAfter);
+  awaits_standby_until_ = std::min(awaits_standby_until_, now + kOutageDespiteStandby);
+  if (stream_.hears_standby() && now < awaits_standby_until_)
+    next_look_for_ends_ = std::max(next_look_for_ends_, now + kTimeToAnswer);
   if (now < next_look_for_ends_) return;
+  awaits_standby_until_ = now;
   next_look_for_ends_ = now + kLookInterval;
   uint64_t held = 0;
   for (const auto& [id, client] : clients_) held += client.connection.held_bytes();

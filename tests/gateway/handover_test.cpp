@@ -249,6 +249,17 @@ TEST(Estate, TheSampleOfVersion3HasDialsAndWindows) {
 }
 TEST(Estate, TheSampleOfVersion2IsReadAndDamageIsRefused) { check_sample("handover-v2", 4136); }
 
+TEST(Estate, InputThatWasReadAheadTakesAVersionThatOlderGatewaysRefuse) {
+  for (const auto& [held, version] : {std::pair<size_t, int>(kMaxEventData, 2), {kMaxEventData + 1, 4}}) {
+    const Estate estate{.clients = {{.held_input = Blob(Bytes(held, 'x'))}}};
+    const Fd file = EstateFile::create().value()->finish(estate).value();
+    uint64_t written = 0;
+    ASSERT_EQ(::pread(file.get(), &written, sizeof written, sizeof written), sizeof written);
+    EXPECT_EQ(written, version);
+    EXPECT_EQ(read_estate(file.get()).value().clients.at(0).held_input.size(), held);
+  }
+}
+
 // Reading is the yardstick, in CPU time. When writing was quadratic, it took over 100 times as long.
 TEST(Estate, ManyClientsAreWrittenAboutAsFastAsTheyAreRead) {
   const Estate estate{.clients = std::vector<ClientState>(40'000)};

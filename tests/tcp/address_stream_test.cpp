@@ -220,6 +220,40 @@ TEST_F(Successor, TellsAnEndBehindAShutWindowBeforeOtherInputAndTheTimer) {
   EXPECT_FALSE(stream->is_telling_ends());
 }
 
+TEST_F(Successor, WaitsForAFarPeerForAsLongAsItsBacklogComesInRounds) {
+  inherit(0, true);
+  run_for(250ms);
+  answer_probe(1, 2000);
+  for (int round = 0; round < 8; ++round) {
+    bring(1, 2000, false);
+    run_for(300ms);
+    ASSERT_TRUE(stream->is_probing()) << round;
+  }
+  run_for(1s);
+  EXPECT_FALSE(stream->is_probing());
+}
+
+TEST_F(Successor, GoesOnThoughAFarPeerNeverPauses) {
+  inherit(0, true);
+  run_for(250ms);
+  answer_probe(1, 2000);
+  for (int round = 0; round < 25; ++round) {
+    bring(1, 2000, false);
+    run_for(300ms);
+  }
+  EXPECT_FALSE(stream->is_probing());
+}
+
+TEST_F(Successor, ShrinksNoWindowBeforeItsPeerHasAnswered) {
+  inherit(0, false, 600);
+  const tcp::Gate& gate = gates.at(1);
+  run_for(20ms);
+  EXPECT_EQ(gate.edge_limit - gate.ack_limit, tcp::kWindow);
+  answer_probe(1, 30'000);
+  run_for(100ms);
+  EXPECT_NEAR(gate.edge_limit - gate.ack_limit, 30'000, 1000);
+}
+
 TEST_F(Successor, ServesTheOthersThoughOneBacklogNeverEnds) {
   streams = StreamKind::kPlain;
   inherit(0, true, 2);

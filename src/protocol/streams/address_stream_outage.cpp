@@ -12,6 +12,7 @@ constexpr Duration kLongestResendTimer = 125s;  // Linux backs off to two minute
 constexpr Duration kTimeToSendBacklog = 500ms;  // a window's worth, in rounds that each wait to be parked
 constexpr Duration kLongestStandstill = 2s;     // of the input ahead of an end. A server need not read it
 constexpr Duration kLongestDrain = 2s;          // a client that is alive may never pause
+constexpr int kMostRounds = 20;  // for a window's worth, from a peer that adds one segment in each
 
 bool has_left(const tcp::Connection& socket) { return socket.has_input_ended() || is_over(socket.phase()); }
 
@@ -44,10 +45,14 @@ bool AddressStream::awaits_resent_input() {
     if (waited < kLongestResendTimer) return true;
   }
   if (!probing_.settled) probing_.settled = now_;
-  const auto is_sending = [](const auto& one) {
-    return one.second.socket.may_read() && !has_left(one.second.socket);
+  const Duration overtime = now_ - *probing_.settled - kTimeToSendBacklog;
+  const auto is_sending = [&](const auto& one) {
+    const tcp::Connection& socket = one.second.socket;
+    if (has_left(socket)) return false;
+    if (overtime < 0s && socket.may_read()) return true;
+    return socket.may_send_another_round() && overtime < kMostRounds * socket.round_trip();
   };
-  return now_ - *probing_.settled < kTimeToSendBacklog && std::ranges::any_of(clients_, is_sending);
+  return std::ranges::any_of(clients_, is_sending);
 }
 
 std::optional<std::string> AddressStream::why_waiting() {
@@ -86,8 +91,9 @@ void AddressStream::tell_ends() {
   if (input_released_ < telling_.input_end) telling_.progressed = now_;
   const Duration standstill = now_ - telling_.progressed;
   const auto is_awaited = [&](const Client& client) {
-    return goes_first(client) && !client.connection.has_input_ended() &&
-           standstill < (has_left(client.socket) ? kLongestStandstill : kTimeToSendBacklog);
+    const Duration longest =
+        has_left(client.socket) ? kLongestStandstill : kTimeToSendBacklog + client.socket.round_trip();
+    return goes_first(client) && !client.connection.has_input_ended() && standstill < longest;
   };
   const auto all = clients_ | std::views::values;
   if (std::ranges::any_of(all, is_awaited)) return;

@@ -76,6 +76,7 @@ class GatewayStream final : public InputStream {
   bool reaches_primary() const {
     return connected_ && input_.begin() >= proof_.input_released && heard_ >= proof_.heard;
   }
+  bool hears_standby() const { return standby_check_.target() != 0 && !standby_check_.is_waiting(); }
   bool misses_standby() const { return standby_check_.unreachable() != 0; }
   uint64_t input_released() const override { return input_.begin(); }
   uint64_t input_end() const override { return input_.end() + batch_.size(); }

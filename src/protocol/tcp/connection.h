@@ -97,6 +97,11 @@ class Connection {
   void consume(uint64_t bytes);  // the guest has, in the epoch whose changes are taken next
   uint64_t consumed() const { return input_.begin(); }
   bool is_held_back() const;  // by its window, or was just now. So its peer may have more, and an end
+  // After an outage. A backlog comes in rounds, as the peer's congestion window and its own one grow.
+  bool may_send_another_round() const { return commons_.now < next_round_by_; }
+  Duration round_trip() const {
+    return round_trip_;
+  }  // of a successor's first probe, so it errs on the long side
   bool take_wait_for_window() { return std::exchange(has_waited_for_window_, false); }  // since the last call
   void set_input_note(uint64_t note);  // it is committed with the next changes
   uint64_t input_note() const { return input_note_; }
@@ -258,6 +263,11 @@ class Connection {
   Time used_at_ = Time::min();  // the loan
   bool is_borrower_ = false;
   bool has_waited_for_window_ = false;
+
+  Time first_probed_{};
+  Duration round_trip_{};
+  uint64_t round_end_ = 0;  // of the input, when that last grew by a segment
+  Time next_round_by_ = Time::min();
 
   Time next_look_at_resending_ = Time::max();
   uint64_t arrived_before_ = 0;  // at the last such look

@@ -12,6 +12,7 @@ constexpr Duration kHastenInterval = 50ms;
 constexpr int kQuickLooks = 40;  // each undoes one backoff. The later ones are a second apart
 constexpr int kLooksWithHeldAck = 16;
 constexpr int kMostLooks = kQuickLooks + 125;
+constexpr Duration kLongestRoundTrip = 500ms;  // a later answer more likely means that probes were lost
 
 }  // namespace
 
@@ -33,11 +34,13 @@ void Connection::end_hold() {
 
 // What an earlier owner has let the peer send, it may send again, whatever the budget says.
 void Connection::on_heard_again() {
-  const uint64_t flight_end = sent_when_heard_ - urgent_.count() + (1 << kOwnScale);
+  const uint64_t flight_end = std::max(sent_when_heard_ - urgent_.count(), arrived()) + (1 << kOwnScale);
   edge_ = std::max(edge_, std::min(flight_end, released_.consumed + kWindow));
   tell_window();
   line_up(Commons::kToOpen);
-  arrived_before_ = arrived();
+  arrived_before_ = round_end_ = arrived();
+  round_trip_ = std::min<Duration>(commons_.now - first_probed_, kLongestRoundTrip);
+  if (commons_.is_gathering) next_round_by_ = std::max(next_round_by_, commons_.now + 2 * round_trip_);
   watch_at(next_look_at_resending_ = commons_.now + kHastenAfter);
   if (!owes_input()) end_hold();
 }

@@ -10,6 +10,7 @@ namespace {
 constexpr uint64_t kLeastSegments = 3;   // Linux sends nothing into less than one
 constexpr Duration kExpectedFor = 20ms;  // so long a loan is charged in full
 constexpr Duration kLoanLasts = 100ms;
+constexpr Duration kTimeToPark = 200ms;
 
 }  // namespace
 
@@ -29,7 +30,9 @@ bool Connection::has_filled_window() const {
   return !has_input_ended() && arrived() + handshake_.mss + (1 << kOwnScale) > edge_;
 }
 
-bool Connection::is_held_back() const { return has_filled_window() || commons_.now < used_at_ + kLoanLasts; }
+bool Connection::is_held_back() const {
+  return has_filled_window() || commons_.now < used_at_ + kLoanLasts || may_send_another_round();
+}
 
 // What a peer sends beyond its window is never parked, so it must not keep the others' windows shut.
 void Connection::charge() {
@@ -38,6 +41,10 @@ void Connection::charge() {
   commons_.budget.charged += due - std::exchange(charged_, due);
   if (is_borrower_ && arrived() > released_.received + kLeastSegments * commons_.mss) used_at_ = commons_.now;
   if (due > 0 && has_filled_window()) line_up(Commons::kToOpen);
+  if (commons_.is_gathering && arrived() >= round_end_ + handshake_.mss) {
+    round_end_ = arrived();
+    next_round_by_ = commons_.now + kTimeToPark + 2 * round_trip_;
+  }
 }
 
 // While the guest waits for the ends of input, only parking takes any, so a window that is filled doubles.

@@ -1,7 +1,8 @@
 """A gateway's clients keep their connections through a take-over, and through an outage.
 
 Every host loses power, and a client of a gateway then sends 300 kB. Trigger: the gateway is taken over by
-0.6.0's, which CCR_0_6_BIN has, before the hosts return. In the control the same version takes over."""
+0.6.0's, which CCR_0_6_BIN has, before the hosts return. In the control the same version takes over.
+A take-over that is refused passes, if the running gateway serves on."""
 import os
 import threading
 import time
