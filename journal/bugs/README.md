@@ -708,7 +708,10 @@ Each of these has a page, which says how far it is fixed:
 - [13107](bug-13107-wrapped-numbers-hold-a-guest.md): a client that had sent 2 GiB since a takeover held the guest for 125 s
 - [13108](bug-13108-linux-client-ignores-the-hastening.md): after an outage a plain Linux client was not hastened, and held all the others
 - [13201](bug-13201-dead-hosts-kernel-resets-routed-clients.md): a killed primary's kernel reset every routed IPv6 client
+- [13202](bug-13202-container-on-the-primarys-machine-cannot-connect.md): a masqueraded container on the primary's machine cannot connect (open)
+- [13203](bug-13203-client-behind-the-primarys-machine-hangs.md): a client whose router is the primary's machine hangs (open)
 - [13204](bug-13204-address-drops-the-rest-of-a-closed-reply.md): an address dropped the rest of a closed reply, though its client kept reading
+- [13205](bug-13205-dial-ignores-a-refusal-by-icmp.md): a dial from an address ignores a refusal by ICMP (open)
 - [13206](bug-13206-clock-ahead-makes-a-flood-last.md): with a clock that was ahead, one crowd made a flood last for the whole offset
 - [13207](bug-13207-successor-leaves-a-window-shut.md): a successor did not reopen a shut window
 - [13301](bug-13301-restart-replaces-a-file-that-kept-its-time.md): a restart replaced the program's own file, if that had kept its time
@@ -761,6 +764,12 @@ Each of these has a page, which says how far it is fixed:
 - [13707](bug-13707-apply-missed-a-files-new-mode.md): apply missed a file's new mode
 - [13708](bug-13708-a-restart-took-a-load-that-reads-the-clock-for-a-spin.md): a restart took a load that reads the clock for a spin
 - [13709](bug-13709-a-library-with-older-names-was-refused.md): a library with older names was refused
+- [13801](bug-13801-ended-claim-halts-a-workload-later.md): a claim that was taken back halted the workload later
+- [13802](bug-13802-hosts-vouch-for-a-used-hand-over.md): the old hosts vouched for a hand-over that another site had used
+- [13803](bug-13803-absent-hosts-claim-outlasts-its-take-back.md): a host that had missed a take-back halted the workload when it returned
+- [13804](bug-13804-old-twin-gives-a-gap-away.md): a twin archiver of 0.6.0 gave an open gap away
+- [13805](bug-13805-take-back-ignores-a-second-archive.md): a take-back ignored a claim in the workload's other archive
+- [13806](bug-13806-late-take-back-loses-clients.md): a late take-back had lost an address's clients
 - [13901](bug-13901-second-fault-hides-a-rollback.md): a rollback that a client proved was served on, if the restored primary was replaced first
 - [13902](bug-13902-handed-over-site-still-publishes.md): a site that had been handed over went on publishing beside the new one
 - [13903](bug-13903-halt-strands-released-datagrams.md): a halt stranded released datagrams, with no event
@@ -771,3 +780,8 @@ Each of these has a page, which says how far it is fixed:
 - [14203](bug-14203-undoing-a-drain-fails-at-once.md): `drain --undo` said that a gateway could not reach a primary
 - [14301](bug-14301-empty-witness-stamps-an-old-moment-with-now.md): a run from a replaced witness with no log began with a moment of now
 - [14601](bug-14601-primary-gives-way-while-its-filter-loads.md): on a busy host, a new primary gave way while its filter was being loaded
+- [15101](bug-15101-half-close-in-a-failover-stalls-all.md): a half-close in a slow failover let one batch stall every client
+- [15102](bug-15102-probe-shrinks-a-window.md): a successor's probe shrank a window, and replies waited a second
+- [15103](bug-15103-far-clients-close-is-overtaken.md): after an outage, a far client's close behind 40 kB was overtaken
+- [15104](bug-15104-gateway-goes-back-in-an-outage.md): going back to 0.6.0's gateway in an outage reset the clients
+- [15104](bug-15104-gateway-that-goes-back-resets-its-clients.md): a gateway that goes back to 0.6.0 in an outage resets its clients (open)
