@@ -1,9 +1,14 @@
 """Each case in which a workload waits for hosts: what `status` and `recover` say, and how it ends."""
 
+import hmac
+import json
+from pathlib import Path
+
 import pytest
 from fault_run.trial import PRIMARY, STANDBY, WITNESS
 from harness.processes import run
 from harness.scope import wait_for
+from stored_cluster import etcdctl
 from test_custody import ask_etcd, read_key
 from test_etcd import failing
 from test_keeping import PATIENCE, Counter, force
@@ -96,11 +101,19 @@ def test_force_tells_the_notaries_that_it_leaves_out(start_cluster):
     store.count()
 
 
+def put_with_proof(cluster, stored):
+    """As a host does, which has the secret."""
+    text = json.dumps(stored, separators=(",", ":"))[:-1]
+    key = hmac.digest(Path(cluster.control.secret_file).read_bytes(), b"ccr datagram key", "sha256")
+    proof = hmac.digest(key, f"ccr record {text}".encode(), "sha256")[:16].hex()
+    etcdctl(cluster, "put", KEY, f'{text},"proof":"{proof}"}}')
+
+
 def sign_in_part(cluster, stored, signers, **changes):
     """While all hosts are off, a swap from that record lands in etcd, and only those come up to sign it."""
     child = {**stored["value"], "version": stored["value"]["version"] + 1, **changes}
     order = f"{stored['order'].rpartition('-')[0]}-{child['version']:020}"
-    ask_etcd(cluster, "put", KEY, {**stored, "order": order, "value": child})
+    put_with_proof(cluster, {"format": stored["format"], "order": order, "value": child})
     start(cluster, *signers)
     for path in (cluster.folder(host) / "notary" for host in signers):
         wait_for("a signature", lambda: child["halted"].encode() in path.read_bytes(), PATIENCE)
