@@ -60,6 +60,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [soak](soak.md): Long runs on disks that are as small as the manual allows
 - [where-the-time-goes](where-the-time-goes.md): Each stage of a reply beside its limit, on separate machines and on one
 - [rhythm](rhythm.md): When a primary reads its address, the burst's roofline, and which mechanisms for a crowded machine stay
+- [cost-of-the-fixes](cost-of-the-fixes.md): The rack, before and after 0.7.0's fixes of losses
 
 ## Stores and bytes
 

@@ -26,7 +26,7 @@ A prototype on 0.6.0, in single runs on four crowded cores:
 | 11104 | W passes, at 0.95 s. H fails, at 3.9 s | 0.79 and 0.89 s |
 | 11105 | Not tried | 232 MiB |
 | 11107, 11108 | H passes. W with P fails | 0.2 and 0.1 s |
-| 7503 | M passes. Without it, 1.6 to 2 s | Passes |
+| 7503 | M passes. Without it, 1.6 to 2 s | Passed twice, and then failed eight times |
 | 7301 | H fails | **Fails,** at 1.2 and 2.1 s |
 
 With 300 clients of 30 kB, it served 5,000 requests a second in full, and 4,900 to 5,900 when offered 40,000. The clients' timers stayed near 240 ms, against 1,700 to 2,800.

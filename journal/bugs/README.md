@@ -605,7 +605,7 @@ Each of these has a page, which says how far it is fixed:
 - [7403](bug-7403-link-flags-that-an-archive-lacks.md): `-init`, and a library's own `--wrap`, were lost
 - [7404](bug-7404-file-that-claims-to-be-empty.md): a file of `/proc` was copied as an empty one
 - [6307](bug-6307-crash-behind-a-busy-spinner.md): a crash behind a busy spinner halted the workload
-- [7503](bug-7503-long-turns-at-an-address.md): behind a full link, a failover silences some of an address's clients for over a second
+- [7503](bug-7503-long-turns-at-an-address.md): behind a full link, a failover silences some of an address's clients for over a second (open)
 - [10101](bug-10101-ingress-qdisc-loses-input.md): a device with an `ingress` qdisc lost acknowledged input
 - [10102](bug-10102-tcx-program-skips-the-gate.md): another tool's tcx program switched the gate off
 - [10103](bug-10103-removed-filter-loses-input.md): a removed filter never returned, and acknowledged input was lost
@@ -666,7 +666,7 @@ Each of these has a page, which says how far it is fixed:
 - [10902](bug-10902-news-calls-live-orders-canceled.md): a News said that a disconnect had canceled orders which were live
 - [10903](bug-10903-waiting-work-runs-in-one-callback-and-halts.md): one trader's valid Logons halted the matcher
 - [10904](bug-10904-orders-behind-a-resend-stop-the-book.md): orders that had waited behind a resend all traded in one callback
-- [10905](bug-10905-receipt-waits-behind-own-orders.md): a trader that answered every TestRequest was refused for fills without a receipt
+- [10905](bug-10905-receipt-waits-behind-own-orders.md): a trader that answered every TestRequest was refused for fills without a receipt (open)
 - [10906](bug-10906-search-of-a-million-fills.md): one trader's unconfirmed fills held up all others for 70 ms at a time
 - [11001](bug-11001-empty-list-inherits-the-default.md): an empty list in a fleet's file took the default
 - [11002](bug-11002-bad-readers-file-keeps-a-retired-secret.md): a bad readers' file kept a retired secret's links open
