@@ -775,6 +775,7 @@ Each of these has a page, which says how far it is fixed:
 - [13903](bug-13903-halt-strands-released-datagrams.md): a halt stranded released datagrams, with no event
 - [14001](bug-14001-given-up-thread-holds-every-epoch.md): a thread that had been given up held every epoch for 1.5 s
 - [14002](bug-14002-outline-fails-its-outputs-checksum.md): a merge took sound output for damaged, and gave up its witness
+- [14003](bug-14003-draft-passes-for-a-second-winner.md): a killed take-over's draft passed for a second winner
 - [14201](bug-14201-forged-name-deletes-anothers-workload.md): a forged record could get another workload deleted
 - [14202](bug-14202-force-from-memory-keeps-an-old-address.md): after force, a copy in memory served its old address
 - [14203](bug-14203-undoing-a-drain-fails-at-once.md): `drain --undo` said that a gateway could not reach a primary

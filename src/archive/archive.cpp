@@ -236,9 +236,13 @@ tl::unexpected<Error> Archive::cannot_keep_writers_apart() const {
 // This rests on no condition: of two winners, the one that looks later sees the other.
 Result<> Archive::check_sole_winner(const LogHeader& claim) const {
   const std::string start = fmt::format("winners/{:012}-", claim.number);
-  Result<> noted = store_->create(fmt::format("{}{:016x}", start, claim.owner), as_bytes(start));
+  const std::string own = fmt::format("{}{:016x}", start, claim.owner);
+  Result<> noted = store_->create(own, as_bytes(start));
   if (!noted && noted.error().code != EEXIST) return noted;
-  if (CCR_TRY(stamps(start, start + "~")).size() == 1) return {};
+  auto winners = CCR_TRY(stamps(start, start + "~"));
+  std::erase_if(winners,
+                [&](const auto& one) { return one.first.size() != own.size(); });  // a folder's drafts
+  if (winners.size() == 1) return {};
   *keeps_writers_apart_ = false;
   const Result<> marked = store_->create(kCaughtName, as_bytes(kCaughtText));
   return fail("another site has won the same claim, since {}{}", cannot_keep_writers_apart().value().message,

@@ -26,6 +26,8 @@ def test_a_take_over_that_left_only_a_record_can_be_run_again(scope, binaries, t
     # As if its host had made the record, and lost power before it had a witness.
     owner = record["spec"]["id"] = int(re.search(rb'"owner":(\d+)', claim.read_bytes())[1])
     put_first_record(cluster, record)
+    (url / "winners").mkdir(exist_ok=True)  # the kill may also leave a draft there
+    (url / f"winners/{int(claim.name):012}-{owner:016x}.1f.new").touch()
     etcdctl(cluster, "del", f"/ccr/claimants/{owner:016x}")
 
     done = outcome(take_over)
