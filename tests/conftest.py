@@ -9,10 +9,27 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
+from stolen_cpu import Starts
 
 ROOT = Path(__file__).resolve().parents[1]
 sys.path.insert(0, str(ROOT / "bench"))
 SANITIZER_REPORT = re.compile(r"^.*(?:Sanitizer|runtime error:).*(?:\n.*){0,100}", re.MULTILINE)
+
+
+@pytest.fixture(autouse=True)
+def turn(request, tmp_path_factory):
+    """CCR_START_BY is the Unix time until which a run's last test may wait for stolen CPU to return."""
+    if deadline := os.environ.get("CCR_START_BY"):
+        folder = tmp_path_factory.getbasetemp()
+        shared = folder.parent if "PYTEST_XDIST_WORKER" in os.environ else folder
+        held = Starts(shared / "starts.json", len(request.session.items), float(deadline)).await_turn()
+        request.node.user_properties.append(("held", round(held)))
+
+
+def pytest_terminal_summary(terminalreporter):
+    reports = terminalreporter.getreports("passed") + terminalreporter.getreports("failed")
+    if waits := [held for report in reports if (held := dict(report.user_properties).get("held"))]:
+        terminalreporter.line(f"{len(waits)} tests waited for a calm machine, {sum(waits)} s in all")
 
 
 @pytest.fixture

@@ -1,0 +1,60 @@
+"""Holds back the start of tests while a hypervisor steals the machine's CPU. See journal/ci.md.
+
+While much is stolen, a test that ends is not replaced. Once little is, one held test starts in each window.
+A run begins that way too, since an idle machine does not show what a busy one would lose.
+No test is held beyond its place in an even schedule that ends at the deadline, so time that calm minutes
+have saved can sit out bad ones. The workers of a run share one file."""
+
+import fcntl
+import json
+import os
+import time
+from contextlib import contextmanager
+from pathlib import Path
+
+WINDOW_SECONDS = 2
+MOST_STOLEN_SHARE = 0.15  # of the time for which a core was wanted
+NEGLIGIBLE_CORES = 0.1
+
+
+def cpu_seconds():
+    """So far: the time for which a core was wanted, and the stolen part of it."""
+    ticks = Path("/proc/stat").read_text().split()[1:9]
+    user, nice, system, _, _, irq, softirq, stolen = (int(n) / os.sysconf("SC_CLK_TCK") for n in ticks)
+    return user + nice + system + irq + softirq + stolen, stolen
+
+
+class Starts:
+    def __init__(self, file, tests, deadline, clock=time, cpu=cpu_seconds):
+        self._file, self._tests, self._deadline, self._clock, self._cpu = file, tests, deadline, clock, cpu
+
+    def await_turn(self):
+        """Returns for how many seconds the test was held."""
+        arrived = self._clock.time()
+        with self._state() as state:
+            due = state["began"] + (self._deadline - state["began"]) * state["arrivals"] / self._tests
+            state["arrivals"] += 1
+            if state["is_calm"]:
+                return 0
+        while self._clock.time() < due:
+            self._clock.sleep(WINDOW_SECONDS / 10)
+            with self._state() as state:
+                if state.pop("has_vacancy", False):
+                    break
+        return self._clock.time() - arrived
+
+    @contextmanager
+    def _state(self):
+        with self._file.open("a+") as file:
+            fcntl.flock(file, fcntl.LOCK_EX)
+            file.seek(0)
+            now, cpu = self._clock.time(), self._cpu()
+            first = {"began": now, "arrivals": 0, "is_calm": False, "sampled": now, "cpu": cpu}
+            state = json.loads(file.read() or "{}") or first
+            if (window := now - state["sampled"]) >= WINDOW_SECONDS:
+                wanted, stolen = (new - old for new, old in zip(cpu, state["cpu"]))
+                is_calm = stolen <= max(MOST_STOLEN_SHARE * wanted, NEGLIGIBLE_CORES * window)
+                state.update(is_calm=is_calm, has_vacancy=is_calm, sampled=now, cpu=cpu)
+            yield state
+            file.truncate(0)
+            json.dump(state, file)
