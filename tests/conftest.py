@@ -16,13 +16,18 @@ sys.path.insert(0, str(ROOT / "bench"))
 SANITIZER_REPORT = re.compile(r"^.*(?:Sanitizer|runtime error:).*(?:\n.*){0,100}", re.MULTILINE)
 
 
+@pytest.fixture(scope="session")
+def run_folder(tmp_path_factory):
+    """The same for all of a run's workers."""
+    folder = tmp_path_factory.getbasetemp()
+    return folder.parent if "PYTEST_XDIST_WORKER" in os.environ else folder
+
+
 @pytest.fixture(autouse=True)
-def turn(request, tmp_path_factory):
+def turn(request, run_folder):
     """CCR_START_BY is the Unix time until which a run's last test may wait for stolen CPU to return."""
     if deadline := os.environ.get("CCR_START_BY"):
-        folder = tmp_path_factory.getbasetemp()
-        shared = folder.parent if "PYTEST_XDIST_WORKER" in os.environ else folder
-        held = Starts(shared / "starts.json", len(request.session.items), float(deadline)).await_turn()
+        held = Starts(run_folder / "starts.json", len(request.session.items), float(deadline)).await_turn()
         request.node.user_properties.append(("held", round(held)))
 
 

@@ -3,11 +3,14 @@
 While much is stolen, a test that ends is not replaced. Once little is, one held test starts in each window.
 A run begins that way too, since an idle machine does not show what a busy one would lose.
 No test is held beyond its place in an even schedule that ends at the deadline, so time that calm minutes
-have saved can sit out bad ones. The workers of a run share one file."""
+have saved can sit out bad ones. The workers of a run share one file.
+
+As a script, it prints the percentage that is stolen while every core is busy."""
 
 import fcntl
 import json
 import os
+import subprocess
 import time
 from contextlib import contextmanager
 from pathlib import Path
@@ -15,6 +18,7 @@ from pathlib import Path
 WINDOW_SECONDS = 2
 MOST_STOLEN_SHARE = 0.15  # of the time for which a core was wanted
 NEGLIGIBLE_CORES = 0.1
+STATE_SIZE = 512  # ext4 writes a file to the disk whenever it is truncated and written again
 
 
 def cpu_seconds():
@@ -22,6 +26,15 @@ def cpu_seconds():
     ticks = Path("/proc/stat").read_text().split()[1:9]
     user, nice, system, _, _, irq, softirq, stolen = (int(n) / os.sysconf("SC_CLK_TCK") for n in ticks)
     return user + nice + system + irq + softirq + stolen, stolen
+
+
+def stolen_percent_when_busy(seconds=4):
+    before = cpu_seconds()
+    spin = ["timeout", str(seconds), "sh", "-c", "while :; do :; done"]
+    for spinner in [subprocess.Popen(spin) for _ in os.sched_getaffinity(0)]:
+        spinner.wait()
+    wanted, stolen = (new - old for new, old in zip(cpu_seconds(), before))
+    return round(100 * stolen / wanted)
 
 
 class Starts:
@@ -45,9 +58,8 @@ class Starts:
 
     @contextmanager
     def _state(self):
-        with self._file.open("a+") as file:
+        with open(os.open(self._file, os.O_RDWR | os.O_CREAT, 0o600), "r+") as file:
             fcntl.flock(file, fcntl.LOCK_EX)
-            file.seek(0)
             now, cpu = self._clock.time(), self._cpu()
             first = {"began": now, "arrivals": 0, "is_calm": False, "sampled": now, "cpu": cpu}
             state = json.loads(file.read() or "{}") or first
@@ -56,5 +68,9 @@ class Starts:
                 is_calm = stolen <= max(MOST_STOLEN_SHARE * wanted, NEGLIGIBLE_CORES * window)
                 state.update(is_calm=is_calm, has_vacancy=is_calm, sampled=now, cpu=cpu)
             yield state
-            file.truncate(0)
-            json.dump(state, file)
+            file.seek(0)
+            file.write(json.dumps(state).ljust(STATE_SIZE))
+
+
+if __name__ == "__main__":
+    print(stolen_percent_when_busy())

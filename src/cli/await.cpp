@@ -6,6 +6,7 @@
 #include "base/units.h"
 #include "channel/cpu_names.h"
 #include "cli/cpu_flags.h"
+#include "cli/patience.h"
 #include "cli/terminal.h"
 #include "control/moves.h"
 #include "control/placement.h"
@@ -80,7 +81,7 @@ Result<WorkloadStatus> await(const Cluster& cluster, const protocol::Spec& spec,
   Headway headway;
   const Time began = Clock::now();
   while (true) {
-    WorkloadStatus status = CCR_TRY(status_of(cluster, spec));
+    WorkloadStatus status = CCR_TRY(read_patiently(cluster, [&] { return status_of(cluster, spec); }));
     if (cluster.stop.stop_requested()) return fail("interrupted");
     if (CCR_TRY(step(status))) return status;
     if (status.is(State::kDown) && Clock::now() - began > kUnfitCpuLimit) explain(cluster, status);

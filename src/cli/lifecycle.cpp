@@ -14,6 +14,7 @@
 #include "cli/jobs.h"
 #include "cli/named_hosts.h"
 #include "cli/network_flags.h"
+#include "cli/patience.h"
 #include "cli/terminal.h"
 #include "cli/versions.h"
 #include "directory/files_notes.h"
@@ -111,7 +112,8 @@ Result<> await_gateways(const Cluster& cluster, const Spec& spec, bool serving) 
   if (spec.has_address()) return {};
   Duration rest{};
   for (const Time limit = Clock::now() + kGatewayLimit;; CCR_TRY(cluster.pause(rest))) {
-    std::vector<GatewayInfo> lagging = CCR_TRY(cluster.directory->gateways());
+    std::vector<GatewayInfo> lagging =
+        CCR_TRY(read_patiently(cluster, [&] { return cluster.directory->gateways(); }));
     rest = std::max(kPollInterval, kRestForEachGateway * std::ssize(lagging));
     std::erase_if(lagging,
                   [&](const GatewayInfo& gateway) { return serving && !gateway.is_meant_for(spec); });
@@ -133,7 +135,8 @@ Result<> await_gateways(const Cluster& cluster, const Spec& spec, bool serving) 
 }
 
 Result<> check_room_for_missing_replica(const Cluster& cluster, const protocol::Record& record) {
-  const std::vector<HostInfo> hosts = CCR_TRY(cluster.directory->hosts());
+  const std::vector<HostInfo> hosts =
+      CCR_TRY(read_patiently(cluster, [&] { return cluster.directory->hosts(); }));
   for (const Role role : {Role::kStandby, Role::kWitness}) {
     if (record.replica(role) == nullptr) CCR_TRY(hosts_with_room(hosts, record.spec, role, hosts_in(record)));
   }

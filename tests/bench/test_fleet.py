@@ -30,7 +30,7 @@ def test_a_small_fleet_survives_a_primary(scope, root, binaries, tmp_path):
     serve = Process(scope, "serve", [*fleet, "serve", *cluster, *everywhere, f"--data={tmp_path}"], tmp_path)
     scope.callback(lambda: (serve.signal(signal.SIGTERM), serve.wait(30)))
     run([*fleet, "create", *cluster, "--memory=256MiB", "--resident=8MiB"])
-    start = time.time() + 8
+    start = time.time() + 18  # the load must have logged on before its 5 s of warm-up
     times = [f"--start-at={start}", "--seconds=6"]
     load = ["load", layout, f"--bin={binaries}", *everywhere, "--rate=500", "--load-flags=--sessions=10"]
     steps = [load, ["watch", *cluster, everywhere[1]], ["sample", *everywhere, "--interface=lo"]]
@@ -52,6 +52,6 @@ def test_a_small_fleet_survives_a_primary(scope, root, binaries, tmp_path):
     assert re.search(r"from 3 s to the first answer, each server: min [\d.]+, .* max \d", report)
     for stage in ("order to reply", "read to entry", "standby", "home witness", "far witness"):
         assert re.search(rf"^ +{stage} +[\d.]+ / [\d.]+ / [\d.]+ ", report, re.MULTILINE)
-    one_rack = run([*fleet, "report", layout, tmp_path, "--phase=kill:2:6", "--rack=r1"])
+    one_rack = run([*fleet, "report", layout, tmp_path, "--phase=kill:2:6:r0-host0", "--rack=r1"])
     assert "every answer of 2 workloads" in one_rack and "r0=" not in one_rack and "r1=" in one_rack
     assert "book0-r0" not in (tmp_path / "r1-gateway0.log").read_text()

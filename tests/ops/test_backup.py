@@ -241,12 +241,17 @@ def test_a_backup_that_was_overtaken_keeps_the_newer_one(scope, binaries, tmp_pa
         backup.send_signal(signal.SIGCONT)
         backup.wait()
 
-    earlier = wait_for("a backup that has stopped halfway", stop_one_halfway)
-    run(["flock", tmp_path, *command])
-    newer = file.stat().st_ino
-    earlier.send_signal(signal.SIGCONT)
-    assert "may be newer" in earlier.communicate()[1]
-    assert (earlier.returncode, file.stat().st_ino) == (1, newer)
+    def overtake_one():
+        """A witness hangs up on a backup that stays stopped for long. That one never gets to the file."""
+        earlier = wait_for("a backup that has stopped halfway", stop_one_halfway)
+        run(["flock", tmp_path, *command])
+        newer = file.stat().st_ino
+        earlier.send_signal(signal.SIGCONT)
+        complaint = earlier.communicate()[1]
+        assert (earlier.returncode, file.stat().st_ino) == (1, newer)
+        return None if "the peer closed the connection" in complaint else complaint
+
+    assert "may be newer" in wait_for("a backup that was overtaken", overtake_one, 120)
 
     with pytest.raises(Failure, match="cannot write to standard output: No space"):
         run(["sh", "-c", 'exec "$@" >/dev/full', "sh", *cluster.control.command("status")])

@@ -1,5 +1,6 @@
 """ccr-cc and ccr-c++: no store escapes, and they take the place of the compilers."""
 
+import fcntl
 import os
 import signal
 import subprocess
@@ -27,10 +28,15 @@ SCRIPT += [*overflows(6), "checked 7", "rehash 6"]
 
 
 @pytest.fixture(scope="module")
-def prefix(binaries, tmp_path_factory):
-    folder = tmp_path_factory.mktemp("install")
-    run(["cmake", "--install", binaries.parent, "--prefix", folder / "first"])
-    return (folder / "first").rename(folder / "moved")
+def prefix(binaries, run_folder):
+    """One for all modules and workers, so nothing may write to it."""
+    folder = run_folder / "install"
+    with (run_folder / "install.lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if not (folder / "moved").exists():
+            run(["cmake", "--install", binaries.parent, "--prefix", folder / "first"], 300)
+            (folder / "first").rename(folder / "moved")
+    return folder / "moved"
 
 
 def driver(prefix, compiler, name="ccr-c++"):
@@ -45,10 +51,11 @@ def build_guest(prefix, compiler, flags, program):
 
 
 @pytest.fixture(scope="module")
-def answers(prefix):
+def answers(prefix, tmp_path_factory):
     """What the same code gives with no ccr in it."""
-    run(["g++-12", *TORTURE, f"-I{prefix}/include", "-O1", "-DTORTURE_MAIN", "-o", prefix / "oracle"], 300)
-    return dict(zip(SCRIPT, run([prefix / "oracle", *SCRIPT]).split()))
+    oracle = tmp_path_factory.mktemp("oracle") / "program"
+    run([*NICE, "g++-12", *TORTURE, f"-I{prefix}/include", "-O1", "-DTORTURE_MAIN", "-o", oracle], 300)
+    return dict(zip(SCRIPT, run([oracle, *SCRIPT]).split()))
 
 
 def torture(scope, cluster, programs, answers):

@@ -64,11 +64,15 @@ def test_a_dead_gateways_fatal_closes_end_and_leave_little_in_etcd(scope, cluste
     watcher = Client(scope, port)
     log_on(scope, port, [0] * 5 + [FATAL] * 110 + [0] * 5)
     signal_host(cluster, "gateway2")
+    for count in range(10, 2 * 110, 10):
+        wait_for("more crashes", lambda: watcher.ask("count") == "0" or crashes(cluster) >= count, 60, 0.5)
     counts_until_none_is_left(watcher)
     assert 110 <= crashes(cluster) <= 2 * 110
     events = json.loads(run(cluster.control.command("events", "sessions", "--json", "--limit", 1000)))
-    assert sum(event["text"].startswith("crash: ") for event in events["events"]) <= 100
-    assert sum(event["text"].startswith("became primary") for event in events["events"]) <= 2 * 100 + 1
+    leaders = [event["host"] for event in events["events"] if event["text"].startswith("became primary")]
+    hosts = len(set(leaders))  # each has an allowance of its own, and a starved primary may be replaced
+    assert sum(event["text"].startswith("crash: ") for event in events["events"]) <= 100 * hosts
+    assert len(leaders) <= (2 * 100 + 1) * hosts
 
 
 def test_a_timer_is_not_blamed_for_the_closes_that_it_asks_for(scope, cluster, current):

@@ -397,6 +397,19 @@ def test_an_interrupted_create_keeps_a_workload_only_if_it_has_answered(cluster)
     assert cluster.status().keys() == {"kv", "used"}
 
 
+def test_a_create_outlasts_a_silent_etcd(cluster):
+    """Bug 16000."""
+    cluster.network.cut([STANDBY], [PRIMARY])  # so that it cannot end yet
+    flags = ["--memory=64MiB", "--port=9000", f"--primary={PRIMARY}", f"--witness={WITNESS}"]
+    command = cluster.control.command("create", "kv", *flags, "--", program(cluster.binaries, "ccr-kv"))
+    create = Process(cluster.scope, "create", command, cluster.logs)
+    cluster.processes[PRIMARY].wait_for_output(f"kv: witness {WITNESS} is in sync")
+    cluster.freeze(*cluster.etcd)
+    create.wait_for_output("cannot reach etcd")
+    cluster.repair()
+    assert create.wait(120) == 0, create.output()
+
+
 def test_a_standby_fetches_a_damaged_program_again(cluster):
     store = Counter(cluster)
     cluster.kill(STANDBY)

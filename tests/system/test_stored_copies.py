@@ -83,13 +83,13 @@ def flip(path, offset):
         os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 1]), offset)
 
 
-def wait_for_new_witnesses(counters):
+def wait_for_new_witnesses(counters, is_mended=lambda counter: False):
     def look():
         for counter in counters:
             is_kept = (counter.folder / "manifest").exists()
             recorded = counter.witness_folders().values()
             assert is_kept or (recorded and counter.folder not in recorded), f"{counter.name} went too early"
-        return all(counter.is_replaced() for counter in counters)
+        return all(counter.is_replaced() or is_mended(counter) for counter in counters)
 
     wait_for("new witnesses", look, interval=0.005)
 
@@ -115,9 +115,19 @@ def test_the_scrub_replaces_damaged_witnesses(start_cluster):
     damaged = [Counter(cluster, name) for name in harm]
     for counter in damaged:
         harm[counter.name](counter.folder)
-    wait_for_new_witnesses(damaged)
+        if counter.name == "record":
+            spoilt_record = (counter.folder / "record").read_bytes()
+
+    def has_opened_again(counter):
+        """A damaged record loses no entry, so that witness lags, and may open again before it is replaced."""
+        if counter.name == "record" and "record: reopened witness" in cluster.processes[WITNESS].output():
+            with suppress(FileNotFoundError, KeyError):
+                is_rewritten = (counter.folder / "record").read_bytes() != spoilt_record
+                return is_rewritten and cluster.status()["record"]["state"] == "protected"
+        return False
+
+    wait_for_new_witnesses(damaged, has_opened_again)
     for counter in damaged:
-        # A damaged record loses no entry, so that witness lags, and may open again before it is replaced.
         event = f"witness {WITNESS} lags" if counter.name == "record" else "dropped witness"
         cluster.processes[PRIMARY].wait_for_output(f"{counter.name}: {event}.*{counter.folder}/", 1)
     assert not sound.is_replaced()
