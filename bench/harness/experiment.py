@@ -12,12 +12,12 @@ from collections.abc import Callable, Mapping, Sequence
 from contextlib import ExitStack
 from pathlib import Path
 
-from harness import faults, machine, monitor, soak
+from harness import faults, machine, monitor, slowdowns, soak
 from harness.control import unprotected
 from harness.load import SLICE_SECONDS, UNTIL_STOPPED, Load
 from harness.options import Fault, LinkDrop, Options, split_all
 from harness.probe import Probe
-from harness.processes import Process, program
+from harness.processes import Process, program, run
 from harness.rack import Bench, Floor, Rack
 from harness.room import file_system
 from harness.scope import Failure, Json, progress, temporary_directory
@@ -75,6 +75,9 @@ class Experiment:
         self._rack = None if options.floor else Rack(scope, options, self._logs)
         self._bench: Bench = self._rack or Floor(scope, options, self._logs)
         self._soak = soak.Soak(scope, self._rack, self._logs) if self._rack and options.soak else None
+        self._slow_hosts = None
+        if self._rack and options.slow:
+            self._slow_hosts = slowdowns.SlowHosts(scope, self._rack, options.slow, self._logs)
         self._terms = faults.Terms(self._rack.control.status() if self._rack else {})
         self._failovers: list[faults.Failover] = []
         self._load: Load | None = None
@@ -137,12 +140,17 @@ class Experiment:
                 options.closed_loop or 0,
                 *(f"--burst-at={at}" for at in burst_times(options) if name == "load"),
                 *(["--own-addresses"] if bench.segment else []),
+                *self._flags_for_slow_hosts(),
                 *split_all(options.load_arg),
             ]
             addresses, ports = bench.addresses_of(bench.matchers), [each.port for each in bench.matchers]
             self._load = Load(self._scope, command, addresses, ports, self._logs, name)
             self._start_unix = self._load.start_unix
         self._sleep_until(0)
+
+    def _flags_for_slow_hosts(self) -> list[str]:
+        flag = "--seconds-by-server"
+        return [flag] if self._options.slow and flag in run([self._load_program, "--help"]) else []
 
     def _clients(self) -> dict[str, list[Process]]:
         return {"load_client": [self._load.process]} if self._load else {}
@@ -179,6 +187,8 @@ class Experiment:
         raise Failure(f"found no rate at which each matcher dirties {target_mb_s:g} MB/s")
 
     def _disturb(self) -> None:
+        if self._slow_hosts:
+            self._slow_hosts.play(self._sleep_until, self._options.seconds, self._options.seed)
         if self._rack and self._options.link_drop:
             self._drop_link(self._rack, self._options.link_drop)
         if self._rack and self._options.freeze_standby:
@@ -282,6 +292,10 @@ class Experiment:
         )
         if freeze := self._options.freeze_standby:
             results["freeze"] = faults.describe_freeze(freeze[0], series, results["seconds"])
+        if slow := self._options.slow:
+            for each in results["matchers"].values():  # the ccr-load of 0.6.0 only pools them
+                each.setdefault("second_histograms", results["load"]["second_histograms"])
+            results["slow"] = slowdowns.describe(slow, results["matchers"], samples, self._start_unix)
         if drop := self._options.link_drop:
             results["link_drop"] = faults.describe_link_drop(drop, series, results["seconds"])
 
@@ -292,9 +306,11 @@ class Experiment:
             if self._rack and not self._results["errors"]:
                 progress("comparing the copies")
                 self._rack.verify()
-                self._terms.check(self._rack.control.status())
+                if not options.slow:  # whose report lists the moves
+                    self._terms.check(self._rack.control.status())
                 soak.check_flat(self._results.get("trends", ()), options.seconds)
-                if not (self._failovers or options.link_drop or options.refill or options.freeze_standby):
+                disturbances = options.link_drop, options.refill, options.freeze_standby, options.slow
+                if not self._failovers and not any(disturbances):
                     monitor.check_protected(samples, options.least_protected)
         except Failure as failure:
             self._results["errors"].append(str(failure))

@@ -14,6 +14,8 @@ from harness.scope import Failure
 DEFAULT_BIN = Path(__file__).resolve().parents[2] / "build" / "release" / "bin"
 NUMBER = r"\d+(?:\.\d+)?"
 BIT_RATE = NUMBER + "[MG]bit"
+SLOW_SETTLE_SECONDS = 5
+USUAL_SYNC_MS = 0.5
 
 
 @dataclass(frozen=True)
@@ -34,6 +36,14 @@ class LinkDrop:
 class Fault:
     kind: str
     count: int
+
+
+@dataclass(frozen=True)
+class Slowdown:
+    whom: str
+    how: str
+    amount: float
+    at: int
 
 
 @dataclass(frozen=True)
@@ -61,6 +71,8 @@ class Options:
     no_uplink_flag: bool
     witness_dir: Path
     sized_disks: bool
+    sync_ms: float | None
+    spare_hosts: int
     witness_hosts: int
     witnesses_behind_link: bool
     gateways: int
@@ -69,6 +81,7 @@ class Options:
     link_drop: LinkDrop | None
     freeze_standby: tuple[float, float] | None  # when, and for how long
     fault: Fault | None
+    slow: Slowdown | None
     refill: list[str]
     soak: float | None
     tries: int
@@ -134,6 +147,14 @@ def span(text: str) -> tuple[float, float]:
 def fault(text: str) -> Fault:
     found = match(r"(kill|freeze|silent)(?::([1-9]\d*))?", text, "kill, freeze, silent or kill:20")
     return Fault(found[1], int(found[2] or 1))
+
+
+def slowdown(text: str) -> Slowdown:
+    whom, how = "primary|standby|witness|wandering|all", "cpu|cores|sync|stall"
+    found = match(rf"({whom}):({how})=({NUMBER})(?::([1-9]\d*))?", text, "witness:sync=20 or all:cpu=40:10")
+    if found[2] == "cpu" and float(found[3]) >= 100:
+        raise argparse.ArgumentTypeError("a host can lose only under 100% of its CPU")
+    return Slowdown(found[1], found[2], positive(found[3]), int(found[4] or 5))
 
 
 def directory(text: str) -> Path:
@@ -205,6 +226,8 @@ def add_cluster_options(parser: Parser) -> None:
         help="disk (/var/tmp, the default), tmpfs (/dev/shm) or a directory",
     )
     add("--sized-disks", action="store_true", help="each host gets one there, as small as the manual allows")
+    add("--sync-ms", type=positive, metavar="MS", help="each host gets a disk whose syncs take that long")
+    add("--spare-hosts", type=count, default=0, metavar="N", help="idle hosts for a primary or a witness")
     add(
         "--witness-hosts",
         type=count,
@@ -228,6 +251,14 @@ def add_fault_options(parser: Parser) -> None:
         type=fault,
         metavar="kill|freeze|silent[:COUNT]",
         help="hit the hosts of COUNT primaries at once; in a silent death the machine sends nothing more",
+    )
+    add(
+        "--slow",
+        type=slowdown,
+        metavar="WHOM:HOW[:AT]",
+        help="from second AT (default 5), slow the host of the first guest's primary, standby or witness; or "
+        "all hosts; or with wandering, the host of any witness, drawn each second. HOW is cpu=PERCENT "
+        "stolen, cores=QUOTA, sync=MS for each, or stall=MS of its disk in each second",
     )
     add(
         "--refill",
@@ -290,6 +321,12 @@ def check(options: Options) -> None:
         raise Failure("--freeze-standby needs a standby, and a time within the run")
     if options.link_drop and options.link_drop.at + options.link_drop.seconds >= options.seconds:
         raise Failure("--link-drop must end before --seconds does")
+    if options.slow and (options.floor or not options.guests):
+        raise Failure("--slow needs replicated matchers")
+    if options.slow and options.slow.at + SLOW_SETTLE_SECONDS + 1 > options.seconds:
+        raise Failure(f"--slow must begin over {SLOW_SETTLE_SECONDS} s before the end")
+    if options.sync_ms and options.sized_disks:
+        raise Failure("--sized-disks goes with neither --sync-ms nor a slow disk")
     if not options.witness_dir.is_dir():
         raise Failure(f"there is no directory {options.witness_dir}")
     for path in (options.json, options.plot):
@@ -314,6 +351,8 @@ def parse_options(arguments: Sequence[str]) -> Options:
     parsed = parser.parse_args(arguments)
     if parsed.witnesses_behind_link:
         parsed.witness_hosts = max(parsed.witness_hosts, 1)
+    if parsed.slow and parsed.slow.how in ("sync", "stall"):
+        parsed.sync_ms = parsed.sync_ms or USUAL_SYNC_MS
     options = Options(**vars(parsed))
     check(options)
     return options

@@ -12,6 +12,7 @@ from typing import TypeVar
 
 from harness.control import Control, Workload
 from harness.etcd import MEMBERS, Etcd
+from harness.modelled_disk import ModelledDisk
 from harness.monitor import Sample
 from harness.network import Link, Namespace, Segment, ip_of
 from harness.options import Options, WriterGroup, split_all
@@ -156,12 +157,13 @@ class Rack(Bench):
         self.writers = writers(options)
         self.hosts: dict[str, Process] = {}
         self.disks: dict[str, Path] = {}  # by host, with --sized-disks
+        self.modelled_disks: dict[str, ModelledDisk] = {}  # likewise, with --sync-ms
         self._options = options
         self._ccr = program(options.bin, "ccr")
         self._far = Namespace(scope, "far", FAR_ADDRESS, logs)
         self.link = Link(self.near, self._far, options.link)
 
-        if options.sized_disks:
+        if options.sized_disks or options.sync_ms:
             make_mounts_private()
         self._data = temporary_directory(scope, options.witness_dir)
         in_memory = temporary_directory(scope, Path("/dev/shm"))
@@ -224,6 +226,8 @@ class Rack(Bench):
                 for index in range(max(count, 2))
             ]
             witnesses = primaries[1:] + primaries[:1]
+        for index in range(options.spare_hosts):
+            self._start_host(f"idle{index}", "primary,witness", self.near)
         if "notary" in run([self._ccr, "host", "--help"]):  # 0.4.0 has none
             for index in range(NOTARIES - len(self.hosts)):
                 self._start_host(f"notary{index}", "notary", self.near)
@@ -237,12 +241,16 @@ class Rack(Bench):
         if self.segment:
             machine = self._add_machine(name, self.segment)
             self.link.join(machine, side)
-        control = Control(self._ccr, self.control.etcd, self.control.secret_file, machine.enter)
+        # A host that may be slowed gets a /proc/stat of its own.
+        enter = [*machine.enter, *["unshare", "--mount"] * bool(self._options.slow)]
+        control = Control(self._ccr, self.control.etcd, self.control.secret_file, enter)
         port = FIRST_HOST_PORT + len(self.hosts)
         if self._options.sized_disks:
             self.disks[name] = self._data / name
             serves_archive = bool(self._options.soak) and name in FIRST_MATCHERS_HOSTS
             mount_sized_disk(self._scope, self.disks[name], sized_disk_bytes(self._options, serves_archive))
+        if sync_ms := self._options.sync_ms:
+            self.modelled_disks[name] = ModelledDisk(self._scope, self._data / name, sync_ms, self._logs)
         self.hosts[name] = self._start(
             f"{roles.partition(',')[0]}_host",
             name,

@@ -252,6 +252,17 @@ def trend_table(results: Json) -> Iterator[str]:
     return table(["in the run's thirds", "grew most", "all", "that one"], rows)
 
 
+def slow_lines(slow: Json) -> Iterator[str]:
+    yield line(
+        "slow",
+        "the worst p50/p99 was {p50_before_ms:.2f}/{p99_before_ms:.2f} ms before, "
+        "{p50_first_ms:.2f}/{p99_first_ms:.2f} for 5 s, and {p50_after_ms:.2f}/{p99_after_ms:.2f} after, "
+        "when it was protected for {protected_after:.1%}".format(**slow),
+    )
+    yield line("each second", " ".join(f"{p99:.1f}" for p99 in slow["p99_by_second_ms"]))
+    yield line("moves", "; ".join(slow["moves"]) or "none")
+
+
 def metrics(results: Json) -> dict[str, float]:
     """The headline numbers. The worst server is a matcher, unless there are only writers."""
     numbers = {}
@@ -261,6 +272,9 @@ def metrics(results: Json) -> dict[str, float]:
         for name in ("handshake", "pause"):
             waits = [each[f"{name}_ms"] for each in results["failovers"]]
             numbers |= {f"median_{name}_ms": statistics.median(waits), f"worst_{name}_ms": max(waits)}
+    if slow := results.get("slow"):
+        numbers |= {name: slow[name] for name in ("p99_before_ms", "p99_after_ms")}
+        numbers["moves"] = len(slow["moves"])
     if matchers := results["matchers"]:
         numbers["achieved_rate"] = results["load"]["pooled"]["achieved_rate"]
         numbers["p99_worst_second_ms"] = max(each["worst_second"]["p99_ms"] for each in matchers.values())
@@ -298,6 +312,8 @@ def report_lines(results: Json) -> Iterator[str]:
             f"longest wait {drop['longest_wait_ms']:.1f} ms; seconds from the link's return "
             f"until p99 was back: {seconds_text(drop['p99_back_seconds'])}",
         )
+    if slow := results.get("slow"):
+        yield from slow_lines(slow)
     for each in results["refills"]:
         yield line("refill", f"{each['workloads']} x {each['role']}: protected after {each['seconds']:.2f} s")
     for error in results["errors"]:

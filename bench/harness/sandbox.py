@@ -26,11 +26,11 @@ def call_libc(name: str, *arguments: int) -> None:
 
 
 @contextmanager
-def cpu_quota(pid: int, cores: float) -> Iterator[None]:
+def cpu_quota(pid: int, cores: float, period_us: int = 100_000) -> Iterator[None]:
     group = CPU_CGROUPS / f"ccr-bench-{pid}"
     group.mkdir()
     try:
-        period_us = int((group / "cpu.cfs_period_us").read_text())
+        (group / "cpu.cfs_period_us").write_text(str(period_us))
         (group / "cpu.cfs_quota_us").write_text(str(round(cores * period_us)))
         (group / "cgroup.procs").write_text(str(pid))
         yield

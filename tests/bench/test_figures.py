@@ -4,7 +4,7 @@ from types import SimpleNamespace
 from xml.etree import ElementTree
 
 import pytest
-from harness import faults, monitor, plot
+from harness import faults, monitor, plot, slowdowns
 from harness.fleet.report import Phase, Run
 from harness.load import merged_quantiles
 from harness.options import parse_options
@@ -129,6 +129,20 @@ def test_a_lapse_between_two_samples_fails_a_run():
     monitor.check_protected(minute(unprotected_us=30_000, holding_us=20_000))
     with pytest.raises(Failure, match="under 99.9% of the run: unprotected for 0.10% and holding for 0.05%"):
         monitor.check_protected(minute(unprotected_us=60_000, holding_us=30_000))
+
+
+def test_a_slow_host_is_judged_by_the_worst_server_before_it_and_from_five_seconds_after():
+    slow = parse_options(["--slow", "witness:sync=20:2", "--seconds", "10"]).slow
+    waits_ms = {"a": [1, 1, 50, 50, 50, 9, 9, 2, 2, 2], "b": [3] + [1] * 9}
+    servers = {name: {"second_histograms": [[(1000 * ms, 9)] for ms in waits_ms[name]]} for name in waits_ms}
+    row = dict(term=1, epoch=1, state="protected", primary="p", standby="s", witnesses=["p", "w"])
+    lagging = row | {"state": "unprotected", "witnesses": ["p"], "lags": [{"role": "witness", "host": "w"}]}
+    moved = row | {"witnesses": ["p", "x"]}
+    rows = {0: row, 3: lagging, 4: row, 7: moved, 10: moved}
+    samples = [monitor.Sample(at, {}, {"a": one, "b": row}) for at, one in rows.items()]
+    figures = slowdowns.describe(slow, servers, samples, 0)
+    assert [figures[f"p99_{span}_ms"] for span in ("before", "first", "after")] == [3, 50, 2]
+    assert (figures["protected_after"], figures["moves"]) == (1, ["a's witness to x by 7 s"])
 
 
 def test_a_version_without_counters_is_judged_by_its_samples():
