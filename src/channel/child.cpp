@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/futex.h>
+#include <poll.h>
 #include <sys/eventfd.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -48,6 +49,7 @@ Result<std::unique_ptr<Child>> Child::spawn(const GuestOptions& options, bool pa
   child->pid_ = CCR_TRY(launch(options.program, arguments,
                                {log.get(), log.get(), child->wake_fd(), child->image_fd(), channel.get(),
                                 options.stream_fd, options.files_fd}));
+  child->process_ = Fd(static_cast<int>(::syscall(SYS_pidfd_open, child->pid_, 0)));
   return child;
 }
 
@@ -91,7 +93,11 @@ bool Child::is_dying() const {
          status.last_words.cause.load() != LastWords::Cause::kNone;
 }
 
+// waitid takes the lock of the machine's list of tasks. Behind a core that was stolen while it started or
+// ended any thread, a copy's loop would stand still (bug 16700). Asking the descriptor takes no lock.
 std::optional<std::string> Child::exit_description() const {
+  pollfd ended{.fd = process_.get(), .events = POLLIN};
+  if (process_ && ::poll(&ended, 1, 0) == 0) return std::nullopt;
   siginfo_t info{};
   if (::waitid(P_PID, pid_, &info, WEXITED | WNOHANG | WNOWAIT) != 0 || info.si_pid == 0) return std::nullopt;
   if (info.si_code == CLD_EXITED) return fmt::format("exited with status {}", info.si_status);

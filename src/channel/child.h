@@ -41,6 +41,7 @@ class Child {
 
   int pid_ = 0;
   PageNumber page_count_ = 0;
+  Fd process_;  // none if the host had no descriptor to spare
   Fd log_;
   Fd wake_;
   Fd image_;

@@ -1,4 +1,8 @@
 #include <gmock/gmock.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
 
 #include <csignal>
 #include <fstream>
@@ -79,6 +83,24 @@ TEST(Crash, AKillFromOutsideIsSeen) {
   const channel::Crash crash = host.run_until_crash();
   EXPECT_THAT(crash.reason, HasSubstr("was killed"));
   EXPECT_EQ(crash.event, std::nullopt);
+}
+
+// Bug 16700: waitid takes a lock that every process of the machine shares.
+TEST(Crash, ALookAtALiveGuestCallsNoWaitid) {
+  TestHost host;
+  std::atomic<bool> has_looked = false;
+  std::jthread([&] {
+    std::array<sock_filter, 4> rules{{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+                                      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_waitid, 0, 1),
+                                      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_THREAD),
+                                      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
+    const sock_fprog filter{rules.size(), rules.data()};
+    ASSERT_EQ(::prctl(PR_SET_NO_NEW_PRIVS, 1L, 0L, 0L, 0L), 0);
+    ASSERT_EQ(::prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter), 0);
+    EXPECT_FALSE(host.guest().check(Clock::now() + 1s));
+    has_looked = true;
+  }).join();
+  EXPECT_TRUE(has_looked);
 }
 
 TEST(Crash, AHungCallbackIsKilled) {
