@@ -183,3 +183,19 @@ The encoder tries steps beside the ordinary way, which up to doubles its time on
 Noise is no longer given to zstd each time. After a batch that looks random and does not shrink, the next ones that look so go as they are, up to 32 of them. Noise that begins to repeat is so found late. The gain in CPU was too small to measure.
 
 On seed 91, `records` took 0.5% more as fields than as columns, since a narrow win is trusted for 32 batches.
+
+## Cycles for a byte of records
+
+Twenty guests at 300 MB/s leave 30 cores of 2.6 GHz 13 cycles for each byte dirtied. The quiet machine took 5.9 ns, or 15, of which the guests themselves had 5.5.
+
+This splits what the hosts spend in proportion to bytes. It is `perf record -e cpu-clock` of one guest on tmpfs, which dirtied 0.7 GB. The machine had no cycle counter and lost half of its CPU to the hypervisor, so the figures are too high, and only their shares count.
+
+| Cycles for a byte dirtied | Primary | Both witnesses | Standby | In all |
+|---|--:|--:|--:|--:|
+| Copies and fills in ccr | 1.7 | 0.7 | 0.3 | 2.8 |
+| Copies in the kernel | 0.4 | 0.8 | 0.4 | 1.5 |
+| Packing and unpacking fields | 1.5 | | 1.4 | 3.0 |
+| The cipher | 1.0 | 0.5 | 0.5 | 1.9 |
+
+The last three rows are the design's own, so ccr's copies are the one part that could go. All of them together are about the 2 cycles that are missing.
+The two in sight are the packer's gathering of pages and the unpacker's scattering. Neither is cheap to remove: records straddle pages that are not neighbours, and both functions touch bytes past their end. Nothing was changed.

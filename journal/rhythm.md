@@ -121,3 +121,16 @@ One run each, in the third sitting, **while the moves were deleted**. What ships
 With `--in-bursts --fault kill --tries 3`, the victims paused for 323 to 697 ms. The others' longest waits were 458 to 486, against 402 in the burst with no fault.
 
 **The aims were 0.4 of the gateways' steady p99, half of a burst's and a quarter of a minute's. Steady it is 0.6 to 0.8, and a burst by address is still slower than one through gateways.**
+
+## A replica that turns slow
+
+`Rhythm` takes that for a queue, and reads less often. [A patch](../experiments/read_gap/README.md) reads up to eight times in a hold while the tick shows cores to spare. With 943205bf, two guests on eight vCPUs had these p50/p99, in ms:
+
+| | As shipped | Patched |
+|---|---|---|
+| The far syncs turn 5 ms, in a model | 13/21 | 12/17 |
+| 20 ms | 46/66 | 37/49 |
+| A real disk | 1.2/2.7 | 1.3/2.8 |
+
+**It does not ship, since nobody has timed it on a crowded rack.** A second sitting lost 30 to 60% of its CPU to the hypervisor, and could not tell the two apart: one guest's median was 36 to 55 ms either way, with no slow disk.
+It did show that the patch keeps off while cores are short. In three runs, under 1% of the gaps were its own. Forced on there, behind syncs of 20 ms, it raised the median from 86 to 118 ms and from 97 to 482, in one run each. So all rests on that guard.
