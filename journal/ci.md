@@ -88,3 +88,49 @@ Most of the parsing is of ccr's own headers and of the templates that they insta
 | The open bugs | The same | Each failed as expected, and each control passed |
 | All 268 mutations | 84052eb3 | One was not caught: no peer of the TCP model ever missed its last ACK. A new scenario catches it |
 | The twelve mutations of files that changed later | The sources of 681b2020 | All caught |
+
+## A machine whose CPU is stolen
+
+The gate failed 27 tests that pass on a quiet machine, with 37% of the CPU stolen. `tests/ops` and `tests/bench` took 19.5 minutes for 3.3, at a load of 130.
+With all 32 cores busy, the same machine then lost 45 to 65% of them for most of an hour, and so had 11 to 18. Its hosts' threads stalled for 150 ms on average when they logged a stall, and up to 5.6 s. A primary is replaced after 200.
+
+Why six times as long, for a third of the cores? That is inferred, not measured: a cluster burns CPU for as long as it lives, whether or not its test gets on, so twelve slow tests leave each other ever less.
+
+| A cluster of `ccr up` with one idle workload | Cores | Wake-ups a second |
+|---|---|---|
+| Four hosts, two gateways and a notary | 0.2 | 1,100 |
+| Three members of etcd, with heartbeats of 20 ms and elections after 150 | 0.29 to 0.33 | 4,400 |
+| The same at 100 and 600 ms, **which `tests/ops` now uses** | 0.14 to 0.20 | 2,700 |
+| At 20 and 150 ms, with `GOMAXPROCS=1`. Not used: an election still failed a plain `ccr status` | 0.19 | 2,800 |
+
+`tests/system` keeps the short elections, since it times them. Eleven modules also installed 156 MB each, in each worker that ran them, and never removed it. They now share one installation.
+
+### Fewer tests at once
+
+| Option | Verdict |
+|---|---|
+| Running a failed test again | It hides races |
+| Always fewer workers | The gate would take an hour on a quiet machine |
+| Holding tests back by the load or by `/proc/pressure` | A quiet gate raises both itself |
+| Holding tests back while CPU is stolen, each for a bounded time | Either the bound is too short for a bad minute, or a bad hour overruns CI's limit |
+| **The same, but none beyond its place in an even schedule** | Chosen (`tests/stolen_cpu.py`). Calm minutes save up time, and the last test starts 70 minutes into the gate at the latest |
+
+If 40% is stolen when they begin, the unit tests with deadlines run after those that compute, and seven at a time for sixteen.
+
+This rests on a guess that was not measured, for want of an idle machine: that less is stolen from a machine that asks for less. If that is wrong, it only sits out bad minutes and shortens the run queues.
+Beside other work, with 55% stolen and a load near 100, four workers passed 139 of 142 tests of `tests/ops` and `tests/bench`. So a gate in which steal stays that high will still fail.
+
+### The failures
+
+| Test | Cause | Mend |
+|---|---|---|
+| At least four in `create` | etcd elected for over 2 s, and the command undid its work | [Bug 16000](bugs/bug-16000-a-slow-election-undid-a-create.md) |
+| `the_scrub_replaces_damaged_witnesses` | The witness with a damaged record opened again before its replacement was filled, as it may | It accepts that, once the record is rewritten |
+| `a_small_fleet_survives_a_primary` | The load had 3 s to log on. On another day, 8 ms of lag in the other rack broke a report's 99.9% | It has 13 s, and that report names the fault too |
+| `a_backup_that_was_overtaken` | The witness hung up on the stopped backup | It then checks the file, and stops another |
+| `a_dead_gateways_fatal_closes` | 220 crashes had 60 s. Its bounds also assumed one primary | Each ten have 60 s, and the bounds are for each host |
+| `the_loss_of_both_witnesses_hosts` | It read the trail in the second before the archiver filled a gap | It waits for a whole trail |
+| `replicas_that_share_a_failed_check`, `apply_gives_a_fleet_new_credentials`, `a_restart_notices_a_save`, `no_store_escapes` | A primary got no core for 250 ms, and was replaced, as it should be | None. Most tests assume that only their own faults happen |
+| `the_log_outlives_the_primary`, `clients_outlast_takeovers` | A switchover waits 2 s for a slow witness, and a gateway's take-over may pause for 400 ms | None |
+
+The causes of the others are unknown, since the summary names only ten. Most of them failed in the six minutes with the longest stalls.

@@ -16,7 +16,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 WINDOW_SECONDS = 2
-MOST_STOLEN_SHARE = 0.15  # of the time for which a core was wanted
+MOST_STOLEN_SHARE = 0.2  # of the time for which a core was wanted
 NEGLIGIBLE_CORES = 0.1
 STATE_SIZE = 512  # ext4 writes a file to the disk whenever it is truncated and written again
 

@@ -98,6 +98,8 @@ def test_the_loss_of_both_witnesses_hosts_leaves_no_gap(scope, binaries, tmp_pat
         time.sleep(4)  # the outage outlasts the archiver's next look at the record
     received = counter.stop()
     await_reply(cluster, url, counter.replies[-1])
+    # An archiver that has stopped waiting for the witness fills that in once it is back.
+    wait_for("a whole trail", lambda: trail(cluster, url)[1].returncode == 0, 60)
     sent, done = trail(cluster, url)
     assert done.returncode == 0, done.stderr
     assert (sent.pop(counter.address), list(sent.values()), other.hear()) == (received, [b":1\r\n"], ":1")

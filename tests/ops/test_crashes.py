@@ -67,10 +67,10 @@ def test_a_dead_gateways_fatal_closes_end_and_leave_little_in_etcd(scope, cluste
     for count in range(10, 2 * 110, 10):
         wait_for("more crashes", lambda: watcher.ask("count") == "0" or crashes(cluster) >= count, 60, 0.5)
     counts_until_none_is_left(watcher)
-    assert 110 <= crashes(cluster) <= 2 * 110
     events = json.loads(run(cluster.control.command("events", "sessions", "--json", "--limit", 1000)))
     leaders = [event["host"] for event in events["events"] if event["text"].startswith("became primary")]
     hosts = len(set(leaders))  # each has an allowance of its own, and a starved primary may be replaced
+    assert 110 <= crashes(cluster) <= 2 * 110 + (hosts - 1)  # a successor repeats the close at hand
     assert sum(event["text"].startswith("crash: ") for event in events["events"]) <= 100 * hosts
     assert len(leaders) <= (2 * 100 + 1) * hosts
 
