@@ -21,7 +21,7 @@ A client's connection ended at a gateway, and died with that machine. Now a work
 - **The stream's id is a hash of the generation.** After a forced recovery the old stream is retired like a dead gateway, and its peers are reset. Backups never had streams, so `create --from` and `recover --as` start with no records, and take only the address that they are given.
 - **The sockets outlive a restart in place,** and the stream replays the input that no entry has consumed (R10). After a crash that loses the image, the standby runs one event an epoch for a second, while the clients send theirs again.
 - **After an outage only the clients that have left are read at first** (R7). The first version read all, and held the guest. But a stream keeps its order, so a request ran before the close of a client whose machine had vanished. The cluster test found that.
-- **A successor always outwaits the lease,** since no client takes a term.
+- **A successor outwaits the lease,** since no client takes a term, unless it can [dismiss the old filter](dismissal.md).
 - **0.5.0 cannot read the spec:** the address stands in the place of the port's number. A new field would have been dropped by any old host that wrote the record. In etcd the record has format 3. A host and a gateway of 59e814cd ran beside it through a failover: they took no copy, no notary's seat and no port, and served a plain workload on the same port.
 - **The address is the claim,** under `/ccr/addresses/`, in the transaction that creates the record.
 

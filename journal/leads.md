@@ -85,7 +85,6 @@ None of these has been shown to lose a reply or to give a wrong one. Each goes o
 
 ## Since 0.6.0
 
-- `ccr-sim --address` fails seeds 914 and 1945 with "promise 3". In both an upgrade's swap is undecided while etcd is in trouble, and the frozen old primary's `Primary::status` is not `holding`. No output leaves. A real host overrides that state, which the simulator cannot see.
 - Bug 15101's stall can still follow an outage, or a failover of over 900 ms: a client that half-closes behind a costly batch then delays all others.
 - Bug 11101's script failed once on shared cores: the address recovered from its burst, and then stalled again.
 - A new cluster's first `create` called three running hosts absent once more, on crowded cores. It asks each host once, for 3 s.

@@ -39,7 +39,7 @@ The filter stays attached when its process dies, and goes on keeping what arrive
 
 ## The lease stays
 
-A successor outwaits 66 ms. A refused dial does not prove the old owner dead: a firewall refuses too, and the old owner may then still release. The old filter could say that its process is gone, but the clients' link may be the only one that it hears, and that would make safety depend on an unauthenticated frame.
+A successor outwaits 66 ms. A refused dial does not prove the old owner dead: a firewall refuses too, and the old owner may then still release. The old filter could say that its process is gone, but the clients' link may be the only one that it hears, and that would make safety depend on an unauthenticated frame. Frames have since got a key, and [a dismissal](dismissal.md) ends that wait.
 
 ## What it gained
 

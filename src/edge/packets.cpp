@@ -230,6 +230,7 @@ Packet parse_frame(ByteView frame) {
   if (type == ETHERTYPE_ARP) return parse_arp(reader);
   if (type == kRecallType) {
     const auto recall = reader.fixed<Recall>();
+    if (recall.kind == kReceipt) return Receipt{recall.proof, recall.challenge};
     return recall.kind == kChallenge ? Keeper{sender, recall.asker, recall.challenge} : Packet();
   }
   if (type != ETHERTYPE_IP && type != ETHERTYPE_IPV6) return {};
@@ -316,6 +317,12 @@ Bytes recall_frame(const tcp::Neighbour& own, const Keeper& keeper, const tcp::C
   const uint64_t proof = tcp::recall_proof(&key, frame.data(), keeper.asker, keeper.challenge);
   write_recall(frame, own.ip,
                {.kind = kGiveBack, .asker = keeper.asker, .challenge = keeper.challenge, .proof = proof});
+  return frame;
+}
+
+Bytes dismissal_frame(const tcp::Neighbour& own, uint64_t order, uint32_t tag) {
+  Bytes frame = ethernet_header(kBroadcast, own.mac, kRecallType);
+  write_recall(frame, own.ip, {.kind = kDismiss, .challenge = tag, .proof = order});
   return frame;
 }
 

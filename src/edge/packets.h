@@ -28,7 +28,11 @@ struct Keeper {  // an earlier owner's machine, whose filter may have segments t
   uint32_t asker = 0;
   uint32_t challenge = 0;
 };
-using Packet = std::variant<std::monostate, tcp::Segment, Question, Claim, Ping, Keeper>;
+struct Receipt {  // of a filter that says that it is dismissed
+  uint64_t word = 0;
+  uint32_t tag = 0;  // the order's
+};
+using Packet = std::variant<std::monostate, tcp::Segment, Question, Claim, Ping, Keeper, Receipt>;
 
 // Takes the start of an Ethernet frame from anybody. What is malformed, or of no use, is the monostate.
 Packet parse_frame(ByteView frame);
@@ -48,6 +52,7 @@ Bytes proof_frame(const tcp::Neighbour& host);  // from that machine to itself. 
 // T7. The first is for an earlier owner's filter, or for all. The second answers one's challenge.
 Bytes who_keeps_frame(const tcp::Neighbour& own, const Mac& to, uint32_t asker);
 Bytes recall_frame(const tcp::Neighbour& own, const Keeper& keeper, const tcp::CookieKey& key);
+Bytes dismissal_frame(const tcp::Neighbour& own, uint64_t order, uint32_t tag);  // R6. It is for all
 
 tcp::Ip solicited_group(const tcp::Ip& ip);  // to which questions about an IPv6 address go
 

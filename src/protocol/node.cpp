@@ -227,7 +227,7 @@ void Node::on_lookup(const Result<Lookup>& lookup, Time now) {
   if (record().primary.id == self_.id && before.has_laggard(self_.id))
     takeover_cause_ = fmt::format("primary {} failed while this standby lagged", before.primary.host);
   if (record().primary.id == self_.id && before.primary.id != self_.id)
-    predecessor_ = {before.primary.host, suspicion_ && suspicion_->hears_nothing()};
+    predecessor_ = {before.primary.host, suspicion_ && suspicion_->hears_nothing(), tenure_of(before)};
   if (primary_ && !primary_->stopping() && generation_of(record()) != generation_of(before))
     primary_->stop("a forced recovery has replaced it");  // which may not have known its term
   if (suspicion_ && before.version != 0 && record().term != before.term) {

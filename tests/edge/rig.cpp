@@ -101,6 +101,7 @@ void Workload::run_primary(Reservation reservation, const Fd& link) {
   tcp::StandIn guest;
   Edge edge(loop, std::move(reservation), checkpoint.table, guest);
   guest.inherit(edge.service(), checkpoint);
+  if (controls().dismisses) edge.dismiss(dismissal_of(term_ - 1));
   if (listens_early) CCR_CHECK(edge.listen(Clock::now()).has_value());
   const net::Watch watch = loop.watch(link.get(), EPOLLIN | EPOLLOUT | EPOLLET, [](uint32_t) {});
   net::ByteQueue unsent;
@@ -116,6 +117,7 @@ void Workload::run_primary(Reservation reservation, const Fd& link) {
       edge.set_lease(closed.front() + kLease);
       if (std::exchange(is_started, true)) continue;
       CCR_CHECK(edge.start(now).has_value());
+      edge.accept_dismissal(dismissal_of(term_));
       controls().serving = term_;
     }
     Time due = edge.tick(now);
@@ -131,6 +133,7 @@ void Workload::run_primary(Reservation reservation, const Fd& link) {
     if (!unsent.empty())
       unsent.pop(std::max<ssize_t>(0, ::send(link.get(), unsent.data(), unsent.size(), MSG_NOSIGNAL)));
     controls().rollbacks += edge.service().take_rollbacks().size();
+    if (edge.has_receipt()) controls().has_receipt = true;
     controls().late_acks = edge.service().counters().late_acks;
     controls().challenged = edge.counters().challenged;
     loop.run_once(std::min(due, now + 10ms));

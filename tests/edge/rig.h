@@ -18,6 +18,8 @@ namespace ccr::edge {
 
 Result<Reservation> reserve(const tcp::Subnet& address);  // on the machine that the thread is in
 
+inline Dismissal dismissal_of(uint64_t term) { return Dismissal(tcp::CookieKey{{term << 8, term << 16}}); }
+
 // One address, with its checkpoint and its primaries.
 class Workload {
  public:
@@ -25,6 +27,8 @@ class Workload {
   struct Controls {
     std::atomic<bool> is_asleep;
     std::atomic<bool> only_catches;  // a successor, before it takes over
+    std::atomic<bool> dismisses;     // likewise, its predecessor
+    std::atomic<bool> has_receipt;
 
     std::atomic<uint16_t> port_to_dial;
     std::atomic<uint8_t> host_to_dial;

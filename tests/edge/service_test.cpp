@@ -360,6 +360,51 @@ TEST_P(Served, ASynIsGivenBackOnlyForAFreshProof) {
   EXPECT_EQ(count_given_for(proven), 0);
 }
 
+// R6. The primary lives, keeps its lease and goes on releasing.
+TEST_P(Served, AFilterThatGivesItsReceiptPassesNothingMore) {
+  const Device own = device(Network::kClients);
+  const tcp::Neighbour asker{own.mac, workload_->ip()};
+  const auto receipt_for = [&](uint64_t order) {
+    const Fd wire = open_frame_socket(own, kRecallType, 0).value();
+    send_frame(wire, own, dismissal_frame(asker, order, 0));
+    send_frame(wire, own, who_keeps_frame(asker, kBroadcast, 7));
+    uint64_t word = 0;
+    EXPECT_TRUE(run_until([&] {
+      std::array<uint8_t, kCapturedBytes> frame{};
+      ::recv(wire.get(), frame.data(), frame.size(), 0);
+      const Packet packet = parse_frame(frame);
+      if (const auto* receipt = std::get_if<Receipt>(&packet)) word = receipt->word;
+      return std::holds_alternative<Keeper>(packet);
+    }));
+    return word;
+  };
+  for (const uint64_t order : {uint64_t{kNotDismissible}, uint64_t{kIsDismissed}, dismissal_of(2).order})
+    EXPECT_EQ(receipt_for(order), 0);
+  Peer& peer = connect(tcp::kEchoPort, {.total = 100, .shuts_down = false});
+  ASSERT_TRUE(run_until([&] { return peer.received() == 100; }));
+
+  EXPECT_EQ(receipt_for(dismissal_of(1).order), dismissal_of(1).receipt);
+  peer.allow(200);
+  ASSERT_TRUE(run_until([&] { return record().input.begin() == 200; }));
+  EXPECT_FALSE(passes(kClaimMark));
+  run_for(50ms);
+  EXPECT_EQ(peer.received(), 100);
+  EXPECT_EQ(peer.unacknowledged(), 100);
+  workload_->kill(primary_);
+  EXPECT_EQ(receipt_for(dismissal_of(1).order), dismissal_of(1).receipt) << "the first may have been lost";
+}
+
+TEST_P(Served, ASuccessorGetsTheReceiptOfADeadOrFrozenPrimary) {
+  connect(tcp::kEchoPort);
+  workload_->controls().dismisses = true;
+  for (const Fault fault : {Fault::kKill, Fault::kFreeze, Fault::kCutOff}) {
+    workload_->controls().has_receipt = false;
+    fail_over(fault);
+    EXPECT_TRUE(run_until([&] { return workload_->controls().has_receipt.load(); }));
+  }
+  finish_all();
+}
+
 TEST_P(Served, AnIcmpErrorUndoesAPeersBackoff) {
   Peer& peer = connect(tcp::kEchoPort, {.total = 100, .shuts_down = false});
   ASSERT_TRUE(run_until([&] { return peer.received() == 100; }));

@@ -48,6 +48,22 @@ TEST_F(AddressPrimary, OutwaitsTheLeaseThoughNoGatewayIsLeftToFence) {
   EXPECT_TRUE(fence.is_closed(now + kLeaseOutwait));
 }
 
+TEST_F(AddressPrimary, TakesOnlyTheReceiptOfTheTermBeforeItsOwn) {
+  const auto closes_on = [&](const Tenure& predecessor, const Tenure& receipt, bool is_from_disk = false) {
+    Fence fence(lead(), Streams(), now + kLeaseOutwait, is_from_disk, predecessor);
+    fence.on_receipt(receipt);
+    EXPECT_EQ(fence.lease_end(), now + kLeaseOutwait) << "datagrams pass no filter";
+    return fence.is_closed(now);
+  };
+  record.term = 3;
+  const Tenure last{generation_of(record), 2, 7};
+  EXPECT_TRUE(closes_on(last, last));
+  EXPECT_FALSE(closes_on(last, last, true));
+  EXPECT_FALSE(closes_on(last, {last.generation, 2, 8}));
+  for (const Tenure other : {Tenure{last.generation, 1, 7}, Tenure{last.generation + 1, 2, 7}})
+    EXPECT_FALSE(closes_on(other, other));
+}
+
 TEST_F(AddressPrimary, KeepsItsStreamAndServesNoGateway) {
   Gateways gateways(lead(), record.term, streams, {}, false, now);
   gateways.on_hello(42, {.term = record.term}, now);

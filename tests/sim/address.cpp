@@ -15,11 +15,17 @@ const Machine& Address::machine() const { return copy_.machine(); }
 void Address::read(Time now) {
   now_ = now;
   const Record& record = copy_.node().record();
-  const Primary* primary = copy_.primary();
+  Primary* primary = copy_.primary();
   const bool awaits_restart = record.primary.id == copy_.node().self().id && record.term <= term_ + 1;
   if (primary == nullptr && !awaits_restart) stop();
   if (primary != nullptr && !primary->stopping() && !is_attached_) lead();
   if (!service_) return;
+  if (primary != nullptr && is_attached_) {
+    if (receipt_) primary->fence().on_receipt(*receipt_);
+    if (filter_->is_dismissed) primary->on_dismissed();
+    if (primary->dismissible_as() && !filter_->is_dismissed)
+      filter_->dismissible_as = primary->dismissible_as();
+  }
   kernel_->tell(*service_);
   service_->tick(now);
   stream_due_ = stream_->serve(now);
@@ -40,6 +46,8 @@ void Address::lead() {
     stream_.emplace(static_cast<AddressEnvironment&>(*this), copy_.node().record(), inherited);
     stream_->use(service_.emplace(*kernel_, *stream_, inherited.connections, kMss, now_));
     stream_id_ = id;
+    filter_ = std::make_shared<FilterState>();
+    receipt_.reset();
     generation_ = generation_of(copy_.node().record());
     ++streams_made_;
   }
@@ -49,7 +57,7 @@ void Address::lead() {
 }
 
 Time Address::write(Time now) {
-  const Primary* primary = copy_.primary();
+  Primary* primary = copy_.primary();
   const bool must_attach = primary != nullptr && !primary->stopping() && !is_attached_;
   if (!service_) return must_attach ? now : Time::max();
   if (primary != nullptr) service_->set_lease(primary->lease_end());
@@ -59,6 +67,7 @@ Time Address::write(Time now) {
     if (!stream_->may_start()) {
       cluster_.subnet->claim(machine());
       service_->listen(now);
+      if (primary->fence().to_dismiss()) cluster_.subnet->dismiss(*primary->fence().to_dismiss(), *this);
     }
   }
   if (is_listening_ && !is_started_ && stream_->may_start()) {
@@ -91,6 +100,10 @@ void Address::stop() {
 }
 
 void Address::flush() {
+  if (filter_->is_dismissed) {
+    queued_.clear();
+    is_claiming_ = false;
+  }
   if (std::exchange(is_claiming_, false)) {
     cluster_.observer.on_releasing(term_, true);
     cluster_.subnet->claim(machine());
@@ -127,6 +140,10 @@ void Address::ask() {
   copy_.handle([this] {
     if (is_started_) service_->on_asked({});
   });
+}
+
+void Address::on_receipt(const Tenure& dismissed) {
+  copy_.handle([=, this] { receipt_ = dismissed; });
 }
 
 void Address::resolve(ConnectionId dial, const std::string& destination) {

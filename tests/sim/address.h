@@ -2,6 +2,7 @@
 // kernel. That goes on while its machine is paused.
 #pragma once
 
+#include "protocol/liveness/fence.h"
 #include "protocol/streams/address_stream.h"
 #include "tests/sim/machine.h"
 #include "tests/tcp/model_kernel.h"
@@ -10,6 +11,12 @@ namespace ccr::sim {
 
 class Cluster;
 class Copy;
+
+// What a packet filter knows of dismissals. It outlives its owner.
+struct FilterState {
+  std::optional<protocol::Tenure> dismissible_as;
+  bool is_dismissed = false;
+};
 
 class Address final : private protocol::AddressEnvironment {
  public:
@@ -25,6 +32,8 @@ class Address final : private protocol::AddressEnvironment {
   const Machine& machine() const;
   void receive(const protocol::tcp::Packet& packet);
   void ask();
+  const std::shared_ptr<FilterState>& filter() const { return filter_; }
+  void on_receipt(const protocol::Tenure& dismissed);
 
  private:
   void lead();
@@ -41,6 +50,8 @@ class Address final : private protocol::AddressEnvironment {
   std::optional<protocol::tcp::ModelKernel> kernel_;
   std::optional<protocol::AddressStream> stream_;
   std::optional<protocol::tcp::Service> service_;
+  std::shared_ptr<FilterState> filter_;
+  std::optional<protocol::Tenure> receipt_;
   uint64_t streams_made_ = 0;
   protocol::Term term_ = 0;
   protocol::GatewayId stream_id_ = 0;

@@ -132,5 +132,94 @@ TEST_P(Fencing, AStandbyAcknowledgesNothingAboveTheFloorOfItsSwap) {
   expect_service();
 }
 
+// At an address the predecessor's filter is the fence.
+class Dismissing : public DiskScenario {
+ protected:
+  Dismissing() : DiskScenario({.hosts = 4, .gateways = 0, .sync_time = 1ms, .has_address = true}) {}
+
+  void SetUp() override {
+    DiskScenario::SetUp();
+    cluster.shape.request_gap = 2ms;
+    world.run_for(200ms);
+  }
+
+  // It is cut off from all but the clients, and a firewall makes it look gone.
+  void depose(const Host& live) {
+    const Term term = record().term;
+    for (Host& host : cluster.hosts) {
+      if (&host != &live) host.machine.refused.insert(&live.machine);
+    }
+    cut(cluster.holder(Role::kPrimary)->machine(), cluster.etcd.machine);
+    step_until([&] { return record().term > term; });
+  }
+  int64_t ms_until_release_in(Term term) {
+    const Time began = world.now();
+    step_until([&] { return is_released_in(term); });
+    return (world.now() - began) / 1ms;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Dismissing, kScenarioSeeds);
+
+TEST_P(Dismissing, AKilledPrimarysLeaseIsNotOutwaited) {
+  cluster.kill(primary->machine);
+  EXPECT_LT(ms_until_release_in(2), 20);
+  expect_service();
+}
+
+TEST_P(Dismissing, NorIsThatOfOneThatGivesWay) {
+  ASSERT_TRUE(leader().switch_over(primary->machine.clock()));
+  EXPECT_LT(ms_until_release_in(2), 20);
+  expect_service();
+}
+
+TEST_P(Dismissing, NorThatOfALiveOne) {
+  depose(*primary);
+  EXPECT_LT(ms_until_release_in(2), 30);
+  expect_service();
+}
+
+TEST_P(Dismissing, NorThatOfOneThatFreezesAndThawsWithinIt) {
+  primary->machine.pause();
+  depose(*primary);
+  EXPECT_LT(ms_until_release_in(2), 30);
+  primary->machine.resume();
+  expect_service();
+}
+
+TEST_P(Dismissing, WithoutAReceiptTheLeaseIsOutwaited) {
+  cluster.subnet->loses_dismissals = true;
+  const Time began = world.now();
+  depose(*primary);
+  step_until([&] { return is_released_in(2); });
+  EXPECT_GE(world.now() - began, kLease);
+  expect_service();
+}
+
+// The first primary might otherwise still release when the third begins.
+TEST_P(Dismissing, OneThatHasNotReleasedAnswersForNobody) {
+  depose(*primary);
+  step_until([&] { return cluster.holder(Role::kPrimary)->primary() != nullptr; });
+  EXPECT_FALSE(leader().dismissible_as());
+  step_until([&] { return is_released_in(2); });
+  EXPECT_EQ(leader().dismissible_as(), tenure_of(record()));
+}
+
+// Heirs grant it no lease, and may learn of the swap long before it does (R14).
+TEST_P(Dismissing, OneThatHasProposedItsHeirsClaimsNothingMore) {
+  Copy& old = *cluster.holder(Role::kPrimary);
+  cluster.etcd.swap_delay = 40ms;
+  const auto is_undecided = [&] {
+    return old.node().succession() && old.node().succession()->is_undecided();
+  };
+  step_until([&] {
+    if (old.node().succession() == nullptr) old.handle([&] { old.upgrade(false); });
+    return is_undecided();
+  });
+  EXPECT_LE(old.primary()->lease_end(), old.machine().clock());
+  EXPECT_EQ(old.primary()->status(old.machine().clock()).state, Status::State::kHolding);
+  expect_service();
+}
+
 }  // namespace
 }  // namespace ccr::sim

@@ -330,6 +330,7 @@ Outcome run(uint64_t seed, Trace trace, bool has_address) {
     shape.client_loss_percent = draw >= 20 && random.one_in(2) ? 1 + random.below(10) : 0;
   }
   Cluster cluster(world, shape);
+  if (has_address) cluster.subnet->loses_dismissals = seed % 3 == 0;
   for (Machine* machine : cluster.machines()) machine->bend_clock(0s, 97 + random.below(7));
   for (Host& host : cluster.hosts) {
     if (random.one_in(8)) host.spare_bytes = 0;

@@ -31,6 +31,7 @@ bool Subnet::join(Address& owner) {
   const auto is_beside = [&](const Address* other) { return &other->machine() == &owner.machine(); };
   if (std::ranges::any_of(owners_, is_beside)) return false;
   owners_.push_back(&owner);
+  filters_[owner.machine().name()] = {&owner.machine(), owner.filter()};
   return true;
 }
 
@@ -46,6 +47,19 @@ void Subnet::transmit(const Action& arrive) {
 
 void Subnet::claim(const Machine& machine) {
   transmit([this, &machine] { neighbour_ = &machine; });
+}
+
+// A paused or killed host's kernel answers too.
+void Subnet::dismiss(const Tenure& predecessor, Address& successor) {
+  if (loses_dismissals) return;
+  transmit([this, predecessor, &successor] {
+    for (const auto& [name, attached] : filters_) {
+      const auto& [machine, filter] = attached;
+      filter->is_dismissed |= machine->powered && filter->dismissible_as == predecessor;
+      if (machine->powered && filter->is_dismissed)
+        transmit([&successor, dismissed = *filter->dismissible_as] { successor.on_receipt(dismissed); });
+    }
+  });
 }
 
 void Subnet::keep_asking() {

@@ -21,10 +21,13 @@ class Subnet {
   void send_request(Request::Effect effect = Request::Effect::kNone);
   bool all_answered() const;
 
+  bool loses_dismissals = false;
+
   // For the hosts.
   bool join(Address& owner);  // false while another on its machine has the address
   void leave(Address& owner) { std::erase(owners_, &owner); }
   void claim(const Machine& machine);
+  void dismiss(const Tenure& predecessor, Address& successor);
   void send_to_client(const tcp::Packet& packet, uint64_t generation);
   void on_entry(const Position& position, const Streams& streams);  // and what a primary has after it
   void on_release(const Position& position);
@@ -60,6 +63,7 @@ class Subnet {
   std::map<uint16_t, uint16_t> dialled_from_;  // by the peer's port
   Time alarm_ = Time::max();
   std::vector<Address*> owners_;
+  std::map<std::string, std::pair<const Machine*, std::shared_ptr<FilterState>>> filters_;  // by its name
   const Machine* neighbour_ = nullptr;  // to which the clients send
 
   std::map<std::pair<Index, uint64_t>, Stream> unreleased_;  // by index and checksum

@@ -35,6 +35,7 @@ struct Parting {
 struct Predecessor {
   std::string host;
   bool fell_silent = false;
+  Tenure tenure{};
 };
 
 struct Inheritance {
@@ -97,8 +98,12 @@ class Primary {
   Queries& queries() { return gateways_.queries(); }
   Datagrams& datagrams() { return gateways_.datagrams(); }
   void attach(AddressStream& address) { gateways_.attach(address); }
-  bool may_commit_connections() const;           // in an epoch of its own
-  Time lease_end() const { return lease_end_; }  // until then no successor releases anything (R6)
+  bool may_commit_connections() const;  // in an epoch of its own
+  // Until then no successor releases anything, unless it has dismissed this copy's filter (R6).
+  Time lease_end() const { return lease_end_; }
+  Fence& fence() { return fence_; }
+  std::optional<Tenure> dismissible_as() const;  // none while an earlier term may still release
+  void on_dismissed();
   ReplicaSet& replicas() { return replicas_; }
   Stopgap& stopgap() { return second_disk_.stopgap(); }
 
@@ -132,6 +137,7 @@ class Primary {
 
   Context context_;
   Term term_;
+  Tenure tenure_ = tenure_of(context_.record());
   Holding holding_;
   Time started_;
   Time guest_waits_until_;
