@@ -36,6 +36,7 @@ class Ration {
   void on_burst(size_t bytes, Time now);  // that much was read at once, with nothing left over from before
 
   bool is_at_rest() const { return in_flight_ == 0; }
+  uint64_t window() const;
   size_t room() const;
   // Output that came while its input was under way, less all that it has taken since. What else waits for it,
   // such as the fills of others' orders, must not keep it from being heard.
@@ -51,7 +52,6 @@ class Ration {
     uint64_t end_offset = 0;
   };
 
-  uint64_t window() const;
   void follow_flow(size_t bytes, Duration gap);
   void learn(uint64_t bytes, uint64_t round_bytes);
 

@@ -20,11 +20,13 @@ constexpr Duration kDeafRememberedFor = 100ms;
 
 }  // namespace
 
+bool Turns::is_lone(const Claim& claim, const Ration& ration) {
+  return claim.is_whole && claim.waiting_bytes <= kLoneRequestBytes && ration.is_at_rest();
+}
+
 size_t Turns::grant(const Claim& claim, const Ration& ration, uint64_t offset, Time now) {
-  // Whatever it costs, there is no telling whether it could be split. It may also be a heartbeat.
-  const bool is_lone = claim.is_whole && claim.waiting_bytes <= kLoneRequestBytes && ration.is_at_rest();
   size_t granted = claim.waiting_bytes;
-  if (!is_lone) {
+  if (!is_lone(claim, ration)) {
     if (claim.is_over_limit) return 0;
     if (ration.cost_in_flight() + ration.cost_of(granted) > kCostWithoutTurn * scale_)
       return take_turn(claim, ration, offset, now);

@@ -29,6 +29,8 @@ class Turns {
   explicit Turns(Duration fixed_epoch) { set_fixed_epoch(fixed_epoch); }
   void set_fixed_epoch(Duration length) { scale_ = 1 + length / 2ms; }
 
+  // Whatever it costs, there is no telling whether it could be split. It may also be a heartbeat.
+  static bool is_lone(const Claim& claim, const Ration& ration);
   // The caller must pass exactly the bytes returned, which then begin at `offset` in the input stream.
   size_t grant(const Claim& claim, const Ration& ration, uint64_t offset, Time now);
   void on_answered(uint64_t offset);

@@ -38,6 +38,7 @@ class AddressStream final : public InputStream, public tcp::Listener {
   void use(tcp::Service& service);  // made from that stream's table, with this as its listener
 
   // For its owner.
+  void inherit_pace(double bytes_per_second) { group_.inherit_pace(bytes_per_second); }
   // Only an outage can hide a checkpoint that has gone back, which no peer's input may meet (T5).
   bool may_listen() const { return stage_ == Stage::kServing; }
   bool may_start() const { return began_.has_value(); }  // the Service: all that was inherited is released

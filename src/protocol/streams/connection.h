@@ -6,8 +6,14 @@
 // what the socket has taken. The end of input is then a kShutdown, and the kClose waits for the socket's end.
 #pragma once
 
+#include <memory>
+
 #include "pacing/turns.h"
 #include "protocol/streams/input_stream.h"
+
+namespace ccr::pacing {
+class Shares;
+}
 
 namespace ccr::protocol {
 
@@ -15,9 +21,11 @@ namespace ccr::protocol {
 class ConnectionGroup {
  public:
   explicit ConnectionGroup(InputStream& stream);
+  ~ConnectionGroup();
 
   bool follow_answers(Time now);  // whether more input is released, so that held input may pass
-  void forget_turns() { turns_.on_answered(UINT64_MAX); }
+  void forget_turns();
+  void inherit_pace(double bytes_per_second);  // as in pacing::Shares
 
   bool is_paced() const { return is_paced_; }
   uint64_t buffer_limit() const;             // of one connection's unsent output
@@ -29,6 +37,8 @@ class ConnectionGroup {
   InputStream& stream_;
   const bool is_paced_;
   pacing::Turns turns_;
+  std::unique_ptr<pacing::Shares> shares_;
+  uint64_t held_bytes_ = 0;  // the reads of which a connection still holds some
   uint64_t answered_ = 0;
   uint64_t others_progress_ = 0;
 };
@@ -92,12 +102,19 @@ class Connection {
   void on_removed();
 
  private:
-  size_t pass(ByteView input, uint64_t unsent, Time now);
+  struct Unbook {
+    size_t bytes;
+    void operator()(uint64_t* total) const { *total -= bytes; }
+  };
+
+  size_t pass(ByteView input, bool is_fresh, uint64_t unsent, Time now);
+  void set_held(Blob input);
   void push(EventKind kind, ByteView data = {});
 
   ConnectionGroup& group_;
   const ConnectionId id_;
   State state_;
+  std::unique_ptr<uint64_t, Unbook> booked_{nullptr, {0}};  // in the group's held_bytes_
   pacing::Ration ration_;
   bool holds_whole_read_ = false;
   Time progressed_;
