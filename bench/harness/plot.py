@@ -1,4 +1,4 @@
-"""An SVG plot of latency over time, on a logarithmic scale."""
+"""SVG plots on logarithmic scales: of latency over time, and of a sweep of the offered load."""
 
 import itertools
 import math
@@ -63,6 +63,38 @@ def draw(curves: Mapping[str, Sequence[float]], events: Sequence[tuple[float, st
         )
         parts.append(f'<polyline points="{points}" fill="none" stroke="{colour}" stroke-width="1.3"/>')
         parts.append(text(LEFT + 200 * index, 20, f"\N{EM DASH} {label}", "start", colour))
+    return "\n".join([*parts, "</svg>\n"])
+
+
+def draw_sweeps(panels: Mapping[str, Mapping[str, Sequence[tuple[float, float]]]]) -> str:
+    """Two panels a row. A point is a load from 0.5 to 10 times the capacity, and a value from 1 to 10^5."""
+    width, height, margin = WIDTH // 2, 220, 55
+
+    def x(load: float) -> float:
+        return margin + (width - 1.5 * margin) * math.log(2 * load, 20)
+
+    def y(value: float) -> float:
+        return height - 30 - (height - 60) * math.log10(min(max(value, 1), 1e5)) / 5
+
+    total = 30 + height * math.ceil(len(panels) / 2)
+    parts = [
+        f'<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 {WIDTH} {total}" font-family="sans-serif" '
+        'font-size="12">',
+        f'<rect width="{WIDTH}" height="{total}" fill="white"/>',
+    ]
+    for index, (label, colour) in enumerate(zip(next(iter(panels.values())), COLOURS[1:])):
+        parts.append(text(LEFT + 200 * index, 20, f"\N{EM DASH} {label}", "start", colour))
+    for index, (title, curves) in enumerate(panels.items()):
+        parts.append(f'<g transform="translate({index % 2 * width} {30 + index // 2 * height})">')
+        parts.append(text(width / 2, 20, title))
+        for value in (10**power for power in range(6)):
+            parts.append(f'<path d="M{margin} {y(value):.1f}H{x(10):.1f}" stroke="#ddd"/>')
+            parts.append(text(margin - 6, y(value) + 4, str(value), "end"))
+        parts += [text(x(load), height - 12, f"{load:g}x") for load in (0.5, 1, 2, 5, 10)]
+        for curve, colour in zip(curves.values(), COLOURS[1:]):
+            points = " ".join(f"{x(load):.1f},{y(value):.1f}" for load, value in curve)
+            parts.append(f'<polyline points="{points}" fill="none" stroke="{colour}" stroke-width="1.3"/>')
+        parts.append("</g>")
     return "\n".join([*parts, "</svg>\n"])
 
 
