@@ -15,7 +15,7 @@ The stream is first in, first out, and its owner sees only when each offset is a
 | The same, with probes for the least round trip | Two gateways each take the other's queue for distance, and outbid each other without end. Not built |
 | **Pass turns in bunches, and charge the spacing of their answers** | Chosen. Latency and others' queues delay a whole bunch alike, so they cost nothing |
 
-Ordinary traffic has no accounts, and pays one entry in a queue for each read. An account opens when a connection's window holds it back, or when half a second's input is unanswered.
+Ordinary traffic has no accounts, and pays one entry in a queue for each read. An account opens when a connection's window holds back its short requests, or when half a second's input is unanswered.
 That threshold is high on purpose: in a burst that soon drains, turns would make the busiest session wait longest.
 
 ## What went wrong first
@@ -31,6 +31,7 @@ The figures are from the model in `tests/protocol/backlogs_test.cpp`, unless the
 | The stream's pace was counted in offsets, which include 12 bytes for each event | In a run, silences of 2.2 s among requests of two bytes | It counts input |
 | The least round trip rose by 10% of the time that passed | It reached 88 ms in a run, before any account opened | 0.5% |
 | Accounts closed after a second without a turn, also in a stall | In a run, a whole window then passed unpriced: 21 s of work | A stall is one look of five |
+| Any connection that its window held back got an account, and passed in eighths | In two runs, requests of 30 kB were served at half the rate | Only short requests open one. Input that proves so cheap that 4 MiB take under half a second leaves the turns |
 | One answer counts for 30 ms at most, so epochs of 125 ms hid three quarters of the cost | Silences of 1.3 s among four clients | Turns shrink by the hidden part: 0.8 s. Among a hundred that made it worse, 1.6 s for 1.2 |
 
 The cap of 30 ms stays. Without it a disk that flushes every 300 ms would look like costly input, and starve an ordinary load.

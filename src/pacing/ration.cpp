@@ -49,7 +49,9 @@ void Ration::on_burst(size_t bytes, Time now) {
   if (!is_at_rest() || std::exchange(expects_backlog_, false)) return;
   const uint64_t trusted = rested ? std::min(earned_, kUsualWindow) : earned_;
   sample_ = bytes > trusted + unanswered_ / kLongRequestShare ? kFirstSample : 0;
-  if (sample_ != 0) recent_input_ = recent_output_ = 0;
+  if (sample_ == 0) return;
+  recent_input_ = recent_output_ = 0;
+  has_short_requests_ = false;
 }
 
 // Input gathers while it is not read, so a steady flow may outgrow its window just when rounds are long.
@@ -79,6 +81,7 @@ void Ration::learn(uint64_t bytes, uint64_t round_bytes) {
   const bool ordinary = recent_output_ <= kOrdinaryOutputPerByte * recent_input_;
   cost_per_byte_ = ordinary ? 0 : recent_output_ / recent_input_ - kOrdinaryOutputPerByte;
   unanswered_ += bytes;
+  has_short_requests_ = output != 0 && unanswered_ <= kUsualRequest;
   if (output == 0) return;
 
   const uint64_t answered = std::exchange(unanswered_, 0);

@@ -36,6 +36,8 @@ class Ration {
   void on_burst(size_t bytes, Time now);  // that much was read at once, with nothing left over from before
 
   bool is_at_rest() const { return in_flight_ == 0; }
+  // False during a sample, and while the guest seems to be taking long requests, which it answers seldom.
+  bool has_short_requests() const { return has_short_requests_; }
   uint64_t window() const;
   size_t room() const;
   // Output that came while its input was under way, less all that it has taken since. What else waits for it,
@@ -69,6 +71,7 @@ class Ration {
   uint64_t flow_ = 0;  // input that was answered in about the last tenth of a second
   Time last_burst_{};
   bool expects_backlog_ = false;
+  bool has_short_requests_ = true;
 };
 
 }  // namespace ccr::pacing

@@ -15,6 +15,8 @@ constexpr double kShortestTurn = 5e-4;  // below that, a turn costs more than it
 constexpr double kFirstTurnBytes = 64;
 constexpr uint32_t kSkipOneIn = 4;
 constexpr double kLeastPrice = 1e-10;
+constexpr double kNegligiblePrice = 1e-7;  // a stream's whole window then takes under half a second
+constexpr double kBytesToProveIt = 65536;
 constexpr double kMostFall = 4;  // of a price, in one round trip
 constexpr double kMostFallIfSlow = 2;
 constexpr double kLeastSeenPart = 0.25;
@@ -51,7 +53,8 @@ void Shares::inherit_pace(double bytes_per_second) {
 size_t Shares::allow(const Claim& claim) {
   const bool is_lone = claim.is_fresh && claim.is_lone;
   const double presumed = std::max(price_when_behind_, inherited_price_);
-  const bool needs_account = presumed > 0 || (claim.waiting_bytes > claim.room && !claim.is_lone);
+  const bool has_backlog = claim.has_short_requests && claim.waiting_bytes > claim.room && !claim.is_lone;
+  const bool needs_account = presumed > 0 || has_backlog;
   if (is_lone || (accounts_.empty() && !needs_account)) return claim.waiting_bytes;
   auto found = accounts_.find(claim.connection);
   if (found == accounts_.end()) {
@@ -60,6 +63,7 @@ size_t Shares::allow(const Claim& claim) {
     found = accounts_.emplace(claim.connection, opened).first;
   }
   Account& account = found->second;
+  if (account.price < kNegligiblePrice && account.recent_bytes >= kBytesToProveIt) return claim.waiting_bytes;
   const auto under_way = static_cast<double>(account.bytes_under_way);
   const auto waiting = static_cast<double>(claim.waiting_bytes);
   const double affordable = turn() / account.price;

@@ -6,8 +6,8 @@
 // is what it has cost, whichever was short: the guest's core, a link or a disk. A long round trip, or another
 // gateway's queue, delays all of it alike, and so costs nothing.
 //
-// A connection has an account only while its input is held back, or while the stream is far behind. All
-// other input passes freely. journal/pricing-input.md has the measurements.
+// A connection has an account only while its short requests are held back, or while the stream is far behind.
+// All other input passes freely. journal/pricing-input.md has the measurements.
 #pragma once
 
 #include <deque>
@@ -26,8 +26,9 @@ class Shares {
     size_t waiting_bytes = 0;
     bool is_fresh = false;  // all of a read that has just emptied the socket
     bool is_lone = false;   // as for Turns
-    size_t window = 0;      // these two are its Ration's
+    size_t window = 0;      // these three are its Ration's
     size_t room = 0;
+    bool has_short_requests = false;
   };
 
   void set_fixed_epoch(Duration length) { fixed_epoch_ = length; }

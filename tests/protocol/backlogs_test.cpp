@@ -25,6 +25,7 @@ class Backlogs : public testing::Test, protected InputStream {
     double sent = 0;  // requests
     uint64_t read_bytes = 0;
     uint64_t fed_bytes = 0;
+    uint64_t pieces = 0;
     uint64_t answered = 0;
     Time began;
     bool is_in_line = false;
@@ -101,6 +102,7 @@ class Backlogs : public testing::Test, protected InputStream {
     const uint64_t before = std::exchange(client.fed_bytes, client.fed_bytes + event.data.size());
     const uint64_t requests =
         client.fed_bytes / client.habit.request_bytes - before / client.habit.request_bytes;
+    ++client.pieces;
     guest_free = std::max(guest_free, now) + client.habit.work * requests;
     callbacks.push_back({&client, requests, end_offset += event.encoded_size(), guest_free});
   }
@@ -255,6 +257,13 @@ TEST_F(Backlogs, AnOrdinaryBacklogEntersASuccessorAtOnce) {
   }
   run_for(1ms);
   for (const Client& client : clients) EXPECT_EQ(client.fed_bytes, 100 * 160);
+}
+
+TEST_F(Backlogs, ALargeRequestIsCutOnlyByItsWindow) {
+  const Client& large = add({2, 30'000, 100us});
+  run_for(5100ms);
+  EXPECT_EQ(large.answered, 10);
+  EXPECT_LE(large.pieces, 12 * large.answered);
 }
 
 TEST_F(Backlogs, AStallLeavesNoTrace) {

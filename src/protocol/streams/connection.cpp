@@ -175,7 +175,8 @@ size_t Connection::pass(ByteView input, bool is_fresh, uint64_t unsent, Time now
                                                .is_fresh = is_fresh && holds_whole_read_,
                                                .is_lone = pacing::Turns::is_lone(claim, ration_),
                                                .window = ration_.window(),
-                                               .room = ration_.room()});
+                                               .room = ration_.room(),
+                                               .has_short_requests = ration_.has_short_requests()});
   if (claim.waiting_bytes == 0) return 0;
   claim.is_whole &= claim.waiting_bytes == input.size();
   const size_t granted = group_.turns_.grant(claim, ration_, group_.stream_.input_end(), now);
