@@ -37,6 +37,30 @@ With 300 clients of 30 kB, it served 5,000 requests a second in full, and 4,900 
 - It charged whatever had arrived. By reading, a peer that overran its window could then have kept all the others' shut.
 - After an outage it divided 64 MiB among all connections, idle ones too. Now a window that is filled doubles.
 
+## A burst is no overload
+
+The rack's burst had a p99 of 426, 455 and 426 ms with these rules, against 410, 260 and 111 for 943205bf, in turn on a quiet machine (bug 16701).
+Once a backlog passes 75 ms, the budget keeps the busiest sessions at their windows while the others' later requests go ahead. The line shares equally, so those sessions finish last.
+
+So the budget is now up to five times the flow. That factor comes in 2 s without strain, and goes in 1 s with it. A release is strained if the flow alone would have left no room, or if its commit took as long as the queue may be. The bounds of 256 KiB and 4 MiB stay.
+
+These are of the TCP model, with the rack's load on one server: 200 sessions, requests of 200 bytes, and 100,000 a second for 200 ms. Commits pass one queue at a fixed rate. `attempts/burst-in-the-model.patch` has the program.
+Cells have, in ms, the p99 as of a run of 6 s, the longest wait, and a session's longest silence. The first column has a window of 256 KiB for all, as 943205bf did.
+
+| The guest takes, a second | No budget | Once the flow | Three times | **Five times** |
+|---|--:|--:|--:|--:|
+| 70,000 | 96 / 102 / 56 | 92 / 176 / 100 | | 97 / 103 / 56 |
+| 60,000 | 144 / 153 / 63 | 190 / 318 / 230 | 142 / 152 / 64 | 142 / 152 / 64 |
+| 50,000 | 212 / 221 / 81 | 341 / 459 / 387 | 211 / 256 / 78 | 212 / 224 / 78 |
+| 40,000 | 315 / 328 / 96 | 555 / 733 / 584 | 451 / 723 / 519 | 316 / 327 / 98 |
+
+In an overload of 4 s, at three rates and with two depths of pipeline, the longest silence was 1.0 to 1.8 s before and 1.1 to 1.4 after.
+
+- My first model showed no loss at all. Its peers had at most 24 kB in flight, so they were held back with or without a budget. A real client with a small congestion window would hide it likewise.
+- The first rule judged strain by bytes alone. Where releases were few and large, each made the next five times larger, and a silence reached 4.2 s.
+- The price is that the first second of an overload may let in 375 ms of input, so a client's timer may run out once.
+- **A successor starts with no calm,** since it cannot tell a burst from the overload of bug 11104. With a kill in the burst, the model's longest wait is 344 ms, against 376 before and 224 with no budget. Giving it calm gained 9 ms, since it knows no flow either.
+
 ## What it costs, and what is not assured
 
 - Silence in a failover is the takeover plus rounds of the line. Rounds of 300 ms gave 1.6 to 2.1 s. With 4,500 greedy clients, silences reach 7 s with no fault.

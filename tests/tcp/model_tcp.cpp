@@ -9,7 +9,6 @@ constexpr Duration kFirstTimeout = 200ms;
 constexpr Duration kLongestTimeout = 1600ms;
 constexpr Duration kAckDelay = 40ms;
 constexpr Duration kIdleBeforeProbe = 3s;
-constexpr uint64_t kFlightBytes = 24'000;
 
 }  // namespace
 
@@ -152,7 +151,8 @@ void ModelTcp::take_data(const Packet& packet, Time now) {
 
 void ModelTcp::send_data(Time now) {
   if (state_ != State::kEstablished) return;
-  for (const uint64_t limit = std::min({output_.end(), peer_edge_, acked_ + kFlightBytes}); next_ < limit;) {
+  for (const uint64_t limit = std::min({output_.end(), peer_edge_, acked_ + traits_.flight_bytes});
+       next_ < limit;) {
     const uint64_t from = std::exchange(next_, std::min(limit, next_ + traits_.mss));
     highest_ = std::max(highest_, next_);
     emit({.seq = seq_at(from), .flags = kAck}, output_.view(from, next_));

@@ -20,6 +20,7 @@ class ModelTcp {
     uint16_t mss = 1460;
     std::optional<uint8_t> scale = kOwnScale;
     size_t receive_buffer = 2 * kWindow;
+    uint64_t flight_bytes = 24'000;  // its congestion window
     bool delays_acks = false;
     bool keeps_alive = false;
   };

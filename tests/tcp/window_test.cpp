@@ -38,6 +38,39 @@ TEST_F(Windows, ABacklogWaitsAtItsPeersWithNothingUnacknowledged) {
   EXPECT_TRUE(world.run_until([&] { return std::ranges::all_of(peers, is_served); }, 2s));
 }
 
+// Bug 16701. Four times the usual input comes for 200 ms, which is twice what the guest can take.
+TEST_F(Windows, ABurstAfterACalmIsServedInTheOrderInWhichItCame) {
+  world.conditions.standing_bytes = 0;
+  const std::vector<ModelPeer*> peers = connect_idle(40, kEchoPort, {.flight_bytes = kWindow});
+  world.conditions.time_per_byte = 100ns;
+  const auto send_for = [&](Duration time, uint64_t first_peers_bytes_per_ms) {
+    for (const Time end = world.now() + time; world.now() < end; world.run_for(1ms)) {
+      for (size_t i = 0; i < peers.size(); ++i) peers[i]->habits.total += first_peers_bytes_per_ms / (i + 5);
+    }
+  };
+  send_for(2500ms, 1000 * 9 / 4);
+  send_for(200ms, 1000 * 9);
+  const uint64_t sent = peers.front()->habits.total;
+  send_for(300ms, 1000 * 9 / 4);
+  EXPECT_GE(peers.front()->received, sent);
+}
+
+TEST(Budget, IsLargerAfterACalmButNotInALastingOverload) {
+  Budget budget;
+  Time now(1h);
+  const auto release_for = [&](Duration time) {
+    for (const Time end = now + time; now < end; now += 1ms) budget.on_released(5000, 0ms, now);
+    return budget.size();
+  };
+  budget.charged = kGiB;
+  const uint64_t strict = release_for(3s);
+  EXPECT_NEAR(strict, 75 * 5000, 5000);
+  budget.charged = 0;
+  EXPECT_NEAR(release_for(2100ms), 5 * strict, 5000);
+  budget.charged = kGiB;
+  EXPECT_NEAR(release_for(1100ms), strict, 5000);
+}
+
 TEST_F(Windows, ALoanIsTakenBackFromAPeerThatRests) {
   world.conditions.standing_bytes = 0;
   ModelPeer& peer = *connect_idle(1, kEchoPort).front();

@@ -176,7 +176,8 @@ void World::step(Primary& primary) {
   host.run();
   if (std::optional<TestEntry> entry = host.close_epoch_if_wanted()) {
     const Duration delay = 1ms * random(conditions.longest_commit / 1ms + 1);
-    primary.epochs.push_back({std::move(*entry), now_, now_ + delay / 2, now_ + delay});
+    queue_ends_ = std::max(queue_ends_, now_) + conditions.time_per_byte * std::ssize(entry->output);
+    primary.epochs.push_back({std::move(*entry), now_, queue_ends_ + delay / 2, queue_ends_ + delay});
   }
 }
 

@@ -38,6 +38,7 @@ class World {
     int late_percent = 0;    // those take up to 300 ms
     int astray_percent = 0;  // a deposed primary gets a copy
     Duration longest_commit = 2ms;
+    Duration time_per_byte{};  // of output. Commits then queue, as behind a guest that is short of cores
     size_t most_connections = kMaxConnections;
     bool gathers = false;                      // each successor does, for its first second
     uint64_t standing_bytes = kStandingBytes;  // with none, windows are as narrow as in a crowd
@@ -110,6 +111,7 @@ class World {
   bool has_gone_back_ = false;  // the log takes no other's entries
   Time successor_due_ = Time::max();
   Time commits_from_{};
+  Time queue_ends_{};
   bool is_asleep_ = false;
   std::deque<TestEntry> unreleased_;
   uint64_t applied_ = 0;
