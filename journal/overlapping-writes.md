@@ -1,6 +1,6 @@
 # Two writes in flight in a log
 
-This goes on from [witness-disk.md](witness-disk.md). **It was built, and does not ship.** It gains a seventh where syncs are independent, and loses a third where the disk makes one flush at a time.
+This goes on from [witness-disk.md](witness-disk.md). **It was built, and does not ship.** It gains a seventh where syncs are independent, and nothing on this machine's disk. Where a disk makes one flush at a time, it gains or loses a third.
 [`experiments/overlapping_writes`](../experiments/overlapping_writes/README.md) has the patch and its tests.
 
 ## The problem
@@ -34,16 +34,26 @@ Cells are the p50 of an append in three runs, and the range of its p99, in ms.
 | Two | 71, 71, 71; 119 to 123 | 108, 109, 109; 156 to 168 |
 | Four | 63, 63, 63; 107 to 116 | 93, 94, 95; 147 to 154 |
 
-This machine's disk is of the second kind. On it, three runs each gave medians of 14 to 16 ms with one and 14 to 17 with two, which is all stolen time. A quiet machine had [683 µs against 628, and the same p99](witness-disk.md#how-to-make-an-append-durable).
+These are whole replies, from `experiments/run flight` and `crowd` on a quiet machine with 32 vCPUs. Cells are p50/p99 in ms of the median slot, and each row is one run. There any disk got a second write, however quick.
+
+| In flight | One | Two | Four |
+|---|---|---|---|
+| Two guests, independent syncs of 2 ms | 4.4/6.2 | 3.8/5.1 | 3.1/5.9 |
+| The same with one flush at a time, for a host's two logs | 7.8/9.6 | 5.1/7.2 | 4.4/6.4 |
+| One guest on the real disk, which is of that kind | 0.85/1.6 | 0.80/2.0 | |
+| Four | 1.7/2.9 | 1.7/3.6 | |
+| Twenty | 9.6/19 | 10.2/20 | |
+
+The second row gains where a lone log lost. My guess is that two logs with one write each take turns, so that each misses every other flush, and a second write fills that gap. It was not traced. If so, one sync for both logs would gain as much on such a disk.
 
 ## Wrong guesses
 
-- **That it would at worst gain nothing.** The right-hand column was not expected.
+- **That it would at worst gain nothing.** A lone log behind one flush at a time lost a third.
 - **That the loop starts most writes.** The first build changed nothing at all. Once the log's thread has made a write, it takes the next too if any entry is waiting, and on a slow disk one always is. The patch hands the turn back.
 
 ## Why it does not ship
 
-It would have to ask sysfs for the disk's kind, and trust that through every layer below. No disk of the first kind was at hand to time it on. Three doubts about safety are also left:
+Whether it gains depends on the disk's kind and on the log's neighbours, and every gain is in a model. The one real disk showed none. Three doubts about safety are also left:
 
 - Linux reports a failed write of metadata once for each open file. Of two syncs in flight the later might take the error, after the earlier was acknowledged. Each write would need a file description of its own.
 - Damage to either of the last two batches would count as a torn write, where now it is only the last.

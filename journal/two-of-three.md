@@ -6,18 +6,18 @@ A reply waits for both witnesses, so a slow disk sets its pace. One cure replace
 
 ## What it gains
 
-Two guests at 10,000 requests a second on four cores, with 943205bf and modelled syncs of 0.5 ms. Each cell is one run of 5 s, as p50/p99 in ms.
+`experiments/run wander` has two guests at 10,000 requests a second, three hosts that only witness, and modelled syncs of 0.5 ms. Each cell is one run of 20 s, or of 8 with no disturbance, on a quiet machine with 32 vCPUs.
+It has the p99 of the median second and of the whole run, in ms, over both guests. Replacement was an early build of that change.
 
-| Disturbance | Both witnesses | Two of three |
-|---|---|---|
-| None | 2.2/5.6 | 2.4/5.2 |
-| The far syncs take 5 ms | 11/16 | 2.5/8.6 |
-| They take 20 ms | 44/65 | 2.1/4.7 |
-| The far disk stops for 100 ms each second | 2.0/91 | 2.3/5.7 |
-| The standby runs for 20 ms of 30 | 2.9/13 | 3.0/14 |
+| Disturbance | Both witnesses | Replacement | Two of three |
+|---|---|---|---|
+| None | 2.0, 2.2 | 3.0, 2.8 | 1.8, 1.7 |
+| One far disk's syncs take 20 ms | 63, 63 | 2.8, 58 | 2.3, 2.3 |
+| The same, on another of four hosts every 5 s | 63, 63 | 63, 65 | 2.2, 2.2 |
+| A stall of 100 ms, on another each second | 22, 42 | 26, 46 | 1.8, 1.9 |
 
-Those stalls stay on one host. **It has not been timed against replacement under stalls that wander.** `experiments/run wander` does that, but the only machine at hand lost half of its CPU to the hypervisor, and an undisturbed reply took 45 ms.
-By design replacement does nothing for a stall that moves each second, so its figure should be the fourth row's 91, against 5.7.
+**Replacement cures a disk that stays slow, and nothing that wanders. Two of three hides all of it.** It was also `protected` throughout, where the others were for 97.5% of the last row's run, but only because it sets nobody aside.
+It does nothing for a slow standby: in an earlier run, one that was stopped for 10 ms of each 30 gave a p99 of 13 to 14 ms either way.
 
 ## The standby's disk
 
@@ -29,7 +29,7 @@ The standby's host would log every entry of twenty workloads, all day. By arithm
 | In a burst | 38 | 384 |
 | In eight steady hours, TB | 0.3 | 2.8 |
 
-The prototype's log took 249 bytes a request, with padding, at 3,000 requests a second.
+`experiments/run standby` agrees: twenty steady guests made it write 98 MB/s, in 2,800 synced writes a second. On the one disk that all hosts share here, two runs had p50/p99 of 12/25 and 13/28 ms, against 15/33 and 9/19 without. That is within their noise. No burst was run.
 
 So the third disk is the busiest by ten times, and a burst is when it would be least able to stand in. The prototype also never frees that log.
 
@@ -69,4 +69,4 @@ The simulator's observer would have to check each release against the disks, and
 
 ## Verdict
 
-Replacement ships first, since it changes no rule of recovery. Build this only with the third disk on a fourth host, and only if real disks are seen to stall in turn.
+It is by far the quicker under stalls that wander, and must not ship with the third disk on the standby's host. Replacement changes no rule of recovery, so it goes first. If real disks are seen to stall in turn, build this with the third disk on a fourth host.
