@@ -56,6 +56,9 @@ Cells have, in ms, the p99 as of a run of 6 s, the longest wait, and a session's
 
 In an overload of 4 s, at three rates and with two depths of pipeline, the longest silence was 1.0 to 1.8 s before and 1.1 to 1.4 after.
 
+One real guest ran through three bursts from 5,000 requests a second, twice with each build, with half of the CPU stolen. Its clients' kernels counted no time at a shut window with 943205bf, 2.9 and 1.1 s in all with the budget, and 1.4 and 0.6 s now. The p99s were noise.
+So windows still bind there. A session must fill its standing window before it borrows, and stalls leave little calm.
+
 - My first model showed no loss at all. Its peers had at most 24 kB in flight, so they were held back with or without a budget. A real client with a small congestion window would hide it likewise.
 - The first rule judged strain by bytes alone. Where releases were few and large, each made the next five times larger, and a silence reached 4.2 s.
 - The price is that the first second of an overload may let in 375 ms of input, so a client's timer may run out once.
