@@ -71,3 +71,21 @@ One run of 681b2020 by address, on 32 vCPUs of a Xeon, with 0.3% of them stolen 
 | etcd's database | 5, 13, 21 MiB |
 
 So nothing is quite flat in ten minutes. Memory and disks rose slowly, as the matchers' images do, and etcd had not yet reached a compaction. The witnesses were in memory, so this p99 says nothing of a disk.
+
+## Two matchers, for 0.7.0: no hour was run
+
+The same command, on four vCPUs of an EPYC beside compilers, while the hypervisor took a half to two thirds of their time. **All three tries failed within four minutes,** each because one request had no answer in 20 s. They say nothing of a healthy machine, and K50 stays open.
+
+| Requests a second, each | Failed after | p99 from order to reply | From the primary's read to the release |
+|---|---|---|---|
+| 10,000 | 29 s | 17.3 s | 1.8 s |
+| 4,000 | 110 s | 6.8 s | 0.85 s |
+| 1,000 | 230 s, and one kill | 18.1 s | 1.2 s |
+
+They do narrow K50 down.
+
+**The 20 s are not spent in ccr's queues.** Nine tenths of the wait lie outside the span from a read to its release, and it fell on the first or second session, which are the busiest. The median was 0.14 and 0.2 s in the two lighter runs, and a tenth of the rate did not help.
+That fits one connection whose TCP has slowed down. An ACK waits for its commit, so commits of over 200 ms look like losses, and the sender falls back to one segment for each commit. That is a guess: no sender's window was looked at. `ss -ti` in the clients' namespace would show it.
+
+**The backlog is not what grew.** With requests 20 s late, no host had over 124 MiB of private memory. What the failed run had besides was three merges on nearly full disks.
+A merge without room for scratch files builds 256 MiB of the image in memory, beside 48 MiB of arenas, and nothing books either. Two hosts with two witnesses each can so take 1.2 GiB, which is about what was seen. That would make it bug 11306. It comes from reading `Replay::build_from_log`, and was not reproduced.

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "base/mapping.h"
+#include "copy/bookings.h"
 #include "copy/primary_driver.h"
 #include "copy/stalls.h"
 #include "copy/witness_driver.h"
@@ -92,6 +93,11 @@ class Copy final : private protocol::Environment {
     services_.workers.start_for(mailbox(), std::move(work), std::move(then), thread);
   }
 
+  // copy_room.cpp
+  Room room(const Booking& booking);
+  bool on_room_message(protocol::PeerId from, protocol::Lane lane, const protocol::Message& message);
+  void book_room(Time now);
+
   // protocol::RecordEnvironment
   void lookup() override;
   void swap(const protocol::Record& record, int64_t expected_revision) override;
@@ -165,6 +171,12 @@ class Copy final : private protocol::Environment {
   Time next_look_at_disks_{};
   std::string discarded_;
   std::set<protocol::CopyId> asked_after_;  // whose hosts have yet to answer
+  DescriptorBudget::Account descriptors_{services_.descriptors};
+  bool has_booked_sockets_ = false;  // as a primary
+  Bookings bookings_;
+  ClientLimits limits_;
+  Time next_booking_{};
+  Time next_news_of_full_{};
   Stalls stalls_;
   pacing::TimerSlack slack_{protocol::kIdleHeartbeatInterval};
   std::vector<net::Task> awaiting_round_;

@@ -20,6 +20,7 @@ protocol::Readiness Copy::readiness() {
   const bool lacks_guest = !storage_->ready_to_run();
   if (lacks_guest && member_.role == protocol::Role::kStandby) return kNoGuest;
   if (leader_ && leader_->lacks_address()) return kNoAddress;
+  if (descriptors_.is_overdrawn()) return kNoAddress;
   const Time now = Clock::now();
   if (disk_ != nullptr && disk_->stall(now)) return kStalling;
   if (services_.stops.keeps_stopping(now)) return kHasStalled;

@@ -12,13 +12,13 @@ constexpr Duration kStalledAfter = 2s;
 constexpr Duration kMergeIsNewsFor = 2s;
 
 // A digest reads the image and the log, and a restart would need the rest too.
-Result<image::Digest> check_and_digest(witness::Store& store, protocol::Index index) {
+Result<image::Digest> check_and_digest(witness::Store& store, protocol::Index index, witness::Hold hold) {
   witness::ScrubCursor cursor{witness::ScrubCursor::Part::kManifestAndRecord};
   CCR_TRY(store.check(cursor, witness::Pace::full_speed()));
   const auto digest = [&]() -> Result<image::Digest> {
     lower_priority();
     const std::shared_ptr<witness::Pace> pace = store.backup_pace();
-    return image::digest_of(*CCR_TRY(store.snapshot_to_compare(index, *pace)));
+    return image::digest_of(*CCR_TRY(store.snapshot_to_compare(index, *pace, std::move(hold))));
   };
   return CCR_TRY(start_async(digest)).get();
 }
@@ -101,13 +101,13 @@ void DiskStorage::mark_digest(protocol::Index index, Time now) {
 
 DigestWork DiskStorage::take_digest(protocol::Index index) {
   if (!digest_hold_ || digest_at_ != index || released_ < index) return {};
-  return
-      [store = store_, health = health_, hold = std::move(digest_hold_), index]() -> Result<image::Digest> {
-        Result<image::Digest> digest = check_and_digest(*store, index);
-        if (!digest) health->report(digest.error());
-        if (const Error* damage = health->damage()) return tl::unexpected(*damage);
-        return digest;
-      };
+  return [store = store_, health = health_, hold = std::move(digest_hold_),
+          index]() mutable -> Result<image::Digest> {
+    Result<image::Digest> digest = check_and_digest(*store, index, std::move(hold));
+    if (!digest) health->report(digest.error());
+    if (const Error* damage = health->damage()) return tl::unexpected(*damage);
+    return digest;
+  };
 }
 
 }  // namespace ccr::copy

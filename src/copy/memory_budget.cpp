@@ -110,7 +110,7 @@ bool MemoryBudget::lend(Booking& loan, uint64_t bytes, uint64_t most_in_all) {
     return true;
   }
   const std::lock_guard lock(mutex_);
-  const uint64_t free = beyond(within_cgroup(capacity_), images_locked() + beyond(*booked_, kOwnBytes));
+  const uint64_t free = beyond(within_cgroup(capacity_ + kOwnBytes), images_locked() + *booked_);
   if (*lent_ + bytes - loan.bytes() > std::min(free / 2, most_in_all)) return false;
   loan = {lent_, bytes};
   return true;

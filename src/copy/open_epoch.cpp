@@ -100,6 +100,8 @@ void OpenEpoch::hold_output(ByteView output) {
   Result<protocol::Kept> kept = protocol::Kept(bytes);
   if (output_bytes_ > image_.size() + limits_.output_beyond_image) {
     kept = fail("no callback may send more");
+  } else if (output_bytes_ > most_output_bytes_) {
+    kept = fail("a witness's disk has room for only {}", format_size(most_output_bytes_));
   } else if (output_bytes_ > limits_.own_bytes) {
     kept = spill_.keep(bytes);
   }

@@ -47,7 +47,10 @@ class OpenEpoch {
   Result<bool> advance(const Step& step);
   bool has_work() { return end_ || guest_.peek().value_or(std::nullopt).has_value(); }
 
-  bool needs_pause() const { return changes_ != Changes::kPass || output_bytes_ > limits_.own_bytes; }
+  void set_most_output(uint64_t bytes) { most_output_bytes_ = bytes; }  // that the witnesses' disks can take
+  bool needs_pause() const {
+    return changes_ != Changes::kPass || output_bytes_ > std::min(limits_.own_bytes, most_output_bytes_ / 2);
+  }
   void on_paused();  // after each set_pacing that pauses the guest
 
  private:
@@ -76,6 +79,7 @@ class OpenEpoch {
   uint64_t events_consumed_ = 0;  // at the last epoch end that was passed on
   std::deque<protocol::Kept> output_;
   uint64_t output_bytes_ = 0;
+  uint64_t most_output_bytes_ = UINT64_MAX;
 
   enum class Changes : uint8_t { kPass, kWait, kGoWhole } changes_ = Changes::kPass;
   uint64_t passed_bytes_ = 0;

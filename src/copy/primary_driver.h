@@ -39,6 +39,11 @@ class PrimaryDriver final : private Driver {
   Time step(Time now, Time earliest);  // as Node::tick
   Time stand_by(Time now);             // after each turn in another role
   bool lacks_address() const { return address_ && !address_->problem().empty(); }
+  std::optional<uint64_t> count_sockets() { return address_ ? address_->count_sockets() : std::nullopt; }
+  void set_limits(const ClientLimits& limits) {
+    if (driver_) driver_->set_most_output(limits.epoch_bytes);
+    if (address_) address_->set_limits(limits);
+  }
   void reset_clients();  // the workload is deleted
 
   // As in protocol::Environment.

@@ -3,6 +3,7 @@
 
 #include "copy/agreed_clock.h"
 #include "copy/client_device.h"
+#include "copy/descriptor_budget.h"
 #include "copy/event_ration.h"
 #include "copy/guest_logs.h"
 #include "copy/host_stops.h"
@@ -74,6 +75,7 @@ struct Services {
                                                   Workers::Thread::kReused);
                                   }};
   ClientDevice client_device{};
+  DescriptorBudget descriptors{};
   HostStops stops{};
   RepairTurns repair_turns{};
   protocol::LateArrivals late_arrivals{};
@@ -81,8 +83,12 @@ struct Services {
   EventRation events{};
   std::vector<witness::Note> old_notes;  // of legacy records; read once, before the host listens
   witness::LastRecords last_records{data};
-  const std::shared_ptr<witness::DiskBudget> disk = std::make_shared<witness::DiskBudget>(data);
-  witness::Stopgaps stopgaps{data / "stopgaps", *disk};
+  // These three are one, unless a folder was on another file system when the host started.
+  const std::shared_ptr<witness::DiskBudget> data_disk = std::make_shared<witness::DiskBudget>(data);
+  const std::shared_ptr<witness::DiskBudget> disk = witness::budget_for(data / "witness", {data_disk});
+  const std::shared_ptr<witness::DiskBudget> stopgaps_disk =
+      witness::budget_for(data / "stopgaps", {data_disk, disk});
+  witness::Stopgaps stopgaps{data / "stopgaps", *stopgaps_disk};
   std::atomic<Time> cannot_log_from = Time::max();  // by the last test of those
   Scrubber scrubber{};
   net::Pollers pollers{net::Pollers::Watcher::kOwner};

@@ -5,6 +5,7 @@
 
 #include "base/thread.h"
 #include "protocol/record/current_spec.h"
+#include "witness/folder.h"
 
 namespace ccr::host {
 
@@ -61,7 +62,12 @@ void Copies::live(const protocol::Spec& spec, const protocol::Member& member,
     copies_.erase(member.id);
   }
   if (!discarded) {
-    if (failure) services_.custody.reopen(files, failure);
+    if (!failure) return;
+    // Its store failed before its fill could end, so it has acknowledged no epoch that lets a witness join.
+    std::error_code error;
+    if (never_whole && !std::filesystem::exists(witness::Folder{files}.manifest(), error) && !error)
+      return services_.custody.abandon(files);
+    services_.custody.reopen(files, failure);
     return;
   }
   spdlog::info("{}: closed copy {:016x}: {}", spec.name, member.id, *discarded);

@@ -1,5 +1,7 @@
 #include "witness/disk_budget.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 
 namespace ccr::witness {
@@ -8,8 +10,24 @@ namespace {
 // As much again for the merge's scratch files and for what the image gains, and half each for the blocks of
 // one step and for the log that comes meanwhile.
 constexpr uint64_t kRoomPerLogByte = 3;
+// It is in the manifest, in the next one and in the log, and a primary on this host may have spilled it.
+constexpr uint64_t kRoomPerCheckpointByte = 4;
+
+std::optional<dev_t> file_system_of(const Path& folder) {
+  struct stat status{};
+  return ::stat(folder.c_str(), &status) == 0 ? std::optional(status.st_dev) : std::nullopt;
+}
 
 }  // namespace
+
+std::shared_ptr<DiskBudget> budget_for(const Path& folder,
+                                       const std::vector<std::shared_ptr<DiskBudget>>& known) {
+  const std::optional<dev_t> own = file_system_of(folder);
+  for (const std::shared_ptr<DiskBudget>& budget : known) {
+    if (!own || own == file_system_of(budget->folder())) return budget;
+  }
+  return std::make_shared<DiskBudget>(folder);
+}
 
 bool DiskBudget::Room::wants_merge(uint64_t log_bytes) const {
   return log_bytes > 0 && std::cmp_less(in_all, kRoomPerLogByte * log_bytes);
@@ -32,6 +50,7 @@ void DiskBudget::Account::set(const Needs& needs) {
   const Needs before = std::exchange(needs_, needs);
   budget_.total_.reserved += needs.reserved - before.reserved;
   budget_.total_.slack += needs.slack - before.slack;
+  budget_.total_.passing += needs.passing - before.passing;
   budget_.freeing_ += size_t{needs.is_freeing} - size_t{before.is_freeing};
 }
 
@@ -45,6 +64,12 @@ bool DiskBudget::Loan::grow(uint64_t bytes) {
 DiskBudget::Room DiskBudget::room() const {
   const std::scoped_lock lock(mutex_);
   return sum_up();
+}
+
+uint64_t DiskBudget::room_for_checkpoint() const {
+  const std::scoped_lock lock(mutex_);
+  const int64_t spare = sum_up().in_all + static_cast<int64_t>(total_.passing);
+  return std::max<int64_t>(spare, 0) / std::max<size_t>(accounts_.size(), 1) / kRoomPerCheckpointByte;
 }
 
 DiskBudget::Room DiskBudget::sum_up() const {

@@ -1,5 +1,5 @@
-// The one owner of a disk's free space. A host has one, which all its files share. See
-// journal/disk-budget.md.
+// The one owner of a disk's free space. A host has one for each file system, which all its files there share.
+// See journal/disk-budget.md.
 //
 // Each witness has an Account, which reserves the room for its next merge. Files that can do without room get
 // at most half of what is left. The witnesses' logs take the rest, and are merged sooner as it shrinks.
@@ -40,6 +40,7 @@ class DiskBudget {
     uint64_t slack = 0;      // that its files hold, and that it gives back when that is wanted
     uint64_t mergeable = 0;  // of log
     bool is_freeing = false;
+    uint64_t passing = 0;  // of its files and its reserve: all that neither the image nor a reader keeps
   };
 
   class Account {
@@ -77,6 +78,7 @@ class DiskBudget {
       : folder_(std::move(folder)), files_(files) {}
 
   Room room() const;
+  uint64_t room_for_checkpoint() const;  // of each witness, even if all have so large a one at once
   const Path& folder() const { return folder_; }
   Files& files() const { return files_; }  // of that disk
 
@@ -100,5 +102,9 @@ class DiskBudget {
   uint64_t free_ = INT64_MAX / 2;  // until the first look
   bool was_short_ = false;
 };
+
+// Of the file system that the folder is on: one of those, or else a new one. The first if there is no folder.
+std::shared_ptr<DiskBudget> budget_for(const Path& folder,
+                                       const std::vector<std::shared_ptr<DiskBudget>>& known);
 
 }  // namespace ccr::witness

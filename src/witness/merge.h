@@ -15,6 +15,7 @@ class Merge {
   Merge(const Folder& folder, std::shared_ptr<ImageFile> image, const MergePlan& plan, Pace& pace);
 
   Result<> read_log() { return replay_.read_log(); }
+  const protocol::Checkpoint& checkpoint() const { return replay_.checkpoint(); }  // after that
   bool is_done() const { return next_ * kBlocksPerStripe >= merged_.block_count(); }
   // Rewrites the next stripes that now take up to `most_bytes`, and at least one. The result's blocks are
   // durable. It must be saved before the next step. Several threads call `on_written`, with a block's size.

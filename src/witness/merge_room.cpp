@@ -1,5 +1,7 @@
 #include "witness/merge_room.h"
 
+#include "protocol/streams/checkpoint_size.h"
+
 namespace ccr::witness {
 namespace {
 
@@ -9,11 +11,18 @@ constexpr uint64_t kHeldPerFreeByte = 8;  // so the neighbours go on while an ar
 }  // namespace
 
 // The least merge takes one segment, by which the image may grow, and one stripe at a time. The log may need
-// another segment before it stops.
+// another segment before it stops. Each step writes a manifest, and all but the last the present checkpoint.
 DiskBudget::Room MergeRoom::declare(const Catalog::Surplus& surplus, bool is_freeing) {
   const uint64_t least = 2 * supply_.usual_capacity() + std::min(catalog_.stored_bytes(), kStripeBytes);
   const auto running = static_cast<uint64_t>(std::max<int64_t>(reserved_, 0));
-  account_->set({least + running, slack(), surplus.mergeable, is_freeing});
+  const ManifestPtr manifest = catalog_.manifest();
+  const uint64_t present = manifest ? protocol::checkpoint_size(manifest->checkpoint.streams) : 0;
+  const uint64_t booked = checkpoints_.largest_after(manifest ? manifest->checkpoint.position.index : 0);
+  const uint64_t next = std::max({present, booked, next_manifest_bytes_.load()});
+  const uint64_t log = catalog_.log_bytes();
+  const uint64_t held = manifest ? std::min(log, surplus.released - surplus.mergeable) : 0;
+  account_->set({least + running + next, slack(), surplus.mergeable, is_freeing,
+                 running + next + present + log - held});
   return disk_.room();
 }
 

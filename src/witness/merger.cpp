@@ -7,6 +7,7 @@
 #include "base/hash.h"
 #include "base/priority.h"
 #include "base/units.h"
+#include "protocol/streams/checkpoint_size.h"
 #include "witness/merge.h"
 #include "witness/renewal.h"
 
@@ -158,6 +159,14 @@ void Merger::on_last_block() {
   consider();
 }
 
+void Merger::book_checkpoint(protocol::Index from, uint64_t bytes) {
+  {
+    const std::scoped_lock lock(mutex_);
+    room_.book_checkpoint(from, bytes);
+  }
+  if (has_considered_ && bytes > 0) consider();
+}
+
 Wait Merger::wait() const {
   if (!may_merge_ || !room_.must_wait(held_bytes_)) return Wait::kNone;
   return room_.must_wait(0) || merging_ ? Wait::kForMerge : Wait::kForReader;
@@ -192,6 +201,7 @@ Result<> Merger::run(Task task) {
     CCR_TRY(merge_or_put_off(task));
   }
   room_.reserve(0);
+  room_.reserve_manifest(0);
   CCR_TRY(room_.tidy(folder_.disk->look().wants_slack()));
   folder_.disk->look();
   {
@@ -245,7 +255,12 @@ Result<uint64_t> Merger::merge_if_due(bool needs_room) {
   if (awaits_renewal_) return mergeable + std::min(log_limit_ / 32, headroom(plan) / 8);
   first_asked_.reset();
   if (renewed == Renewed::kYes) return draw_threshold(log_limit_);
-  CCR_TRY(merge(plan));
+  is_checkpoint_too_large_ = false;
+  Result<> merged = merge(plan);
+  // Clients' output passes, so a later checkpoint may be small again.
+  if (is_checkpoint_too_large_ && plan.replay.through < catalog_.merge_scope().most.through)
+    return merge_all();
+  CCR_TRY(merged);
   return (waits ? mergeable - std::min(mergeable, plan.freed_bytes) : 0) + draw_threshold(log_limit_);
 }
 
@@ -334,6 +349,13 @@ Result<> Merger::merge(const MergePlan& plan, bool is_urgent) {
   if (is_urgent) schedule.take_no_rest();
   Merge merge(folder_, image_, plan, schedule);
   CCR_TRY(merge.read_log());
+  const uint64_t checkpoint_bytes = protocol::checkpoint_size(merge.checkpoint().streams);
+  if (checkpoint_bytes > folder_.disk->look().free + room_.slack()) {
+    is_checkpoint_too_large_ = true;
+    return tl::unexpected(
+        Error{fmt::format("no room for a checkpoint of {}", format_size(checkpoint_bytes)), ENOSPC});
+  }
+  room_.reserve_manifest(checkpoint_bytes);
   do {
     const uint64_t most_bytes = CCR_TRY(room_for_step(catalog_.stored_bytes(), plan.freed_bytes / 2));
     Manifest merged = CCR_TRY(merge.step(most_bytes, std::bind_front(&MergeRoom::spend, &room_)));

@@ -36,6 +36,7 @@ class Merger {
   void consider();
   void on_pressure();    // of the disk; nothing starts before the first consider, since holds may be missing
   void on_last_block();  // of the first fill, which now waits for entries, so that none may be held back
+  void book_checkpoint(protocol::Index from, uint64_t bytes);  // as in Store
   bool backlogged() const { return catalog_.written_bytes() > allowance_; }
   Wait wait() const;  // as in Store
   bool could_free_room() const { return catalog_.has_merged_segments() || room_.slack() > 0; }
@@ -86,7 +87,8 @@ class Merger {
   // The merge's thread has these.
   std::optional<uint64_t> first_asked_;  // for the renewal that is due, in written bytes
   int merges_before_renewal_ = 0;
-  bool awaits_renewal_ = false;  // the primary was busy. Between merges it is under the mutex.
+  bool is_checkpoint_too_large_ = false;  // at the end of the last merge's stretch
+  bool awaits_renewal_ = false;           // the primary was busy. Between merges it is under the mutex.
 
   std::mutex mutex_;
   std::atomic<bool> merging_ = false;

@@ -397,6 +397,8 @@ Result<Ticket> Store::poll() {
   return state_->log.durable();
 }
 
+void Store::book_checkpoint(Index from, uint64_t bytes) { state_->merger.book_checkpoint(from, bytes); }
+
 uint64_t Store::queued_bytes() const { return state_->log.queued_bytes(); }
 bool Store::backlogged() const { return state_->merger.backlogged(); }
 Wait Store::wait() const { return state_->merger.wait(); }
@@ -471,8 +473,9 @@ Result<std::unique_ptr<image::Snapshot>> Store::snapshot(Index index, Pace& pace
   return take_snapshot(CCR_TRY(State::plan_reading(state_, index)), pace);
 }
 
-Result<std::unique_ptr<image::Snapshot>> Store::snapshot_to_compare(Index index, Pace& pace) {
+Result<std::unique_ptr<image::Snapshot>> Store::snapshot_to_compare(Index index, Pace& pace, Hold hold) {
   CopyToRead copy = CCR_TRY(State::plan_reading(state_, index));
+  hold.reset();
   copy.plan.on_failed_check = std::bind_front(&image::Doubt::pass_over, state_->catalog.doubt());
   return take_snapshot(copy, pace);
 }

@@ -109,6 +109,9 @@ class Store final : public image::BlockSink {
   int wake_fd() const;    // readable when poll is due; later writes wait for that call
   Result<Ticket> poll();  // everything up to this ticket is durable; an error is final
 
+  // Keeps room for a merge to a checkpoint of that size, from that entry on and until the next call.
+  void book_checkpoint(protocol::Index from, uint64_t bytes);
+
   uint64_t queued_bytes() const;  // appended and not yet durable
   uint64_t disk_bytes() const;
   uint64_t full_load_bytes(bool is_archived) const;  // the room in which it never slows its guest
@@ -136,8 +139,10 @@ class Store final : public image::BlockSink {
   Result<std::unique_ptr<image::Snapshot>> snapshot(protocol::Index index);
   // The same at `pace`, which must outlive it. An error of that counts as damage, unless it is ECANCELED.
   Result<std::unique_ptr<image::Snapshot>> snapshot(protocol::Index index, Pace& pace);
-  // The same, and it goes on past a check that puts the copy in doubt.
-  Result<std::unique_ptr<image::Snapshot>> snapshot_to_compare(protocol::Index index, Pace& pace);
+  // The same, and it goes on past a check that puts the copy in doubt. It ends the hold once it has its
+  // files.
+  Result<std::unique_ptr<image::Snapshot>> snapshot_to_compare(protocol::Index index, Pace& pace,
+                                                               Hold hold = {});
   // Gives the blocks and entries from which such a snapshot would be made. It tests their checksums, but no
   // page.
   Result<> read_stored(protocol::Index index, Pace& pace, image::StoredSink& sink);

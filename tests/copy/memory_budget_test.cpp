@@ -46,6 +46,7 @@ TEST(MemoryBudget, RestoresShareWhatIsFree) {
 TEST(MemoryBudget, LoansShareHalfOfWhatIsFree) {
   MemoryBudget budget(64 * kMiB, false);
   const auto image = budget.create_image(spec_of(32 * kMiB)).value();
+  const MemoryBudget::Booking programs = budget.book(MemoryBudget::kOwnBytes);
   MemoryBudget::Booking first;
   {
     MemoryBudget::Booking second;
@@ -57,6 +58,15 @@ TEST(MemoryBudget, LoansShareHalfOfWhatIsFree) {
     EXPECT_EQ(first.bytes(), kMiB);
   }
   EXPECT_TRUE(budget.lend(first, 16 * kMiB));
+}
+
+TEST(MemoryBudget, AHostWhoseImagesFillItStillLends) {
+  MemoryBudget budget(64 * kMiB, false);
+  const auto image = budget.create_image(spec_of(64 * kMiB)).value();
+  MemoryBudget::Booking loan;
+  EXPECT_TRUE(budget.lend(loan, MemoryBudget::kOwnBytes / 2));
+  EXPECT_FALSE(budget.lend(loan, MemoryBudget::kOwnBytes / 2 + 1));
+  EXPECT_EQ(budget.used(), 64 * kMiB);
 }
 
 }  // namespace

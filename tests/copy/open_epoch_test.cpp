@@ -172,6 +172,15 @@ TEST_F(OpenEpochTest, AnEndlessSenderIsEndedAtTheLimitOrWithoutRoom) {
   }
 }
 
+TEST_F(OpenEpochTest, WhatTheWitnessesDisksCannotTakeIsUndone) {
+  const uint64_t chunks = host.chunks;
+  epoch.set_most_output(kMiB);
+  host.tell("send-for-ever");
+  const std::optional<channel::Crash> crash = run_until([&] { return host.chunks > chunks; });
+  EXPECT_THAT(crash.value_or(channel::Crash()).reason, ::testing::HasSubstr("has room for only 1MiB"));
+  EXPECT_EQ(host.chunks, chunks);
+}
+
 Duration own_cpu_time() {
   timespec time{};
   ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);

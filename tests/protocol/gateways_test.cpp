@@ -85,6 +85,19 @@ class GatewayPair : public testing::Test, IdleEnvironment {
   GatewayId route = 0;
 };
 
+TEST_F(GatewayPair, TheGuestWaitsForOutputThatTheDisksCannotKeepUntilItsGatewayIsRetired) {
+  gateways.set_most_unconfirmed_bytes(8 * kMiB);
+  receive(kSecond, {EventKind::kData, 1, as_bytes("x")});
+  release_mebibytes(kFirst, 8);
+  EXPECT_FALSE(guest_pauses());
+  release_mebibytes(kFirst, 1);
+  run_for(4s);
+  EXPECT_TRUE(guest_pauses());
+  run_for(2s);
+  EXPECT_EQ(refused, std::set{kFirst});
+  EXPECT_FALSE(guest_pauses());
+}
+
 TEST_F(GatewayPair, OnlyThePrimarysRecordSaysWhereAPortLeadsAndWhetherItIsOpen) {
   ConnectionId connection = 0;
   const auto arrive = [&](PortMapping mapping) {

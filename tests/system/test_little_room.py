@@ -40,6 +40,20 @@ def test_a_log_whose_limit_is_beyond_the_disk_does_not_fill_it(start_cluster):
     assert_no_write_failed(cluster)
 
 
+def test_replies_that_no_disk_can_take_cost_only_their_client(start_cluster):
+    """Bug 11204."""
+    cluster = start_cluster(hosts=3, disks=True, disk_size="160M", log_limit=None)
+    store = Counter(cluster)
+    assert store.ask(b"SET", b"v", os.urandom(4 << 20)) == "+OK"
+    with socket.create_connection((cluster.address("gateway0"), store.port), PATIENCE) as link:
+        link.sendall(b"GET v\r\n" * 70)
+        with pytest.raises(ConnectionResetError):
+            while link.recv(1 << 20):
+                pass
+    store.count()
+    assert_no_write_failed(cluster)
+
+
 @pytest.mark.parametrize("size, is_short", [("400M", True), ("800M", False)])
 def test_create_and_doctor_name_a_disk_below_the_manuals_rule(start_cluster, size, is_short):
     cluster = start_cluster(hosts=3, disks=True, disk_size=size)
@@ -111,7 +125,7 @@ def test_an_old_copy_does_not_keep_its_successor_out(start_cluster):
         overwrite(store, 1, keys=4)
         return "dropped witness" in cluster.processes[PRIMARY].output()
 
-    wait_for("it to be dropped", is_dropped, PATIENCE)
+    assert any(is_dropped() for _ in range(200))  # it keeps half of those 72 MiB and of 128 more
     cluster.repair()
     store.wait_until_on_two_disks()
     wait_for("the old copy to go", lambda: not store.folder.exists(), PATIENCE)

@@ -57,7 +57,20 @@ class Workload {
           }
         },
         kPages);
-    const auto entry = protocol::Entry::after(last, 1, true, pages, {});
+    return append(protocol::Entry::after(last, 1, true, pages, {}));
+  }
+
+  // Of zeros, which take no room in the log. With none, all is confirmed.
+  Result<> send(uint64_t mib) {
+    protocol::StreamUpdate update{.gateway = 1, .slot = 1, .confirmed = mib == 0 ? output_end_ : 0};
+    if (mib > 0) update.output = Blob(Bytes(kMiB));
+    for (uint64_t left = std::max<uint64_t>(mib, 1); left > 0; --left)
+      CCR_TRY(append(protocol::Entry::after(last, 1, true, {}, protocol::Streams::encode({update}))));
+    output_end_ += mib * kMiB;
+    return {};
+  }
+
+  Result<> append(const protocol::Entry& entry) {
     CCR_TRY(wait_for(*store, store->append(entry)));
     last = entry.position;
     store->release(last.index);
@@ -98,6 +111,7 @@ class Workload {
   const Path directory_;
   const Options options_;
   PageNumber used_pages_;
+  uint64_t output_end_ = 0;
   std::mt19937_64 random_{1};
   Bytes memory_ = Bytes(kPages * kPageSize);
 };
@@ -168,6 +182,73 @@ TEST_F(LittleRoom, AnImageGrowsUntilItNearlyFillsTheDisk) {
   ASSERT_OK(workload.run(40));
   ASSERT_OK(workload.check());
   EXPECT_EQ(size_.refusals(), 0);
+}
+
+TEST_F(LittleRoom, AllWitnessesCanKeepTheCheckpointsThatTheyHaveOffered) {
+  size_.set(2 * 24 * kMiB + 128 * kMiB);
+  for (int left = 2; left > 0; --left) ASSERT_OK(add(24).fill());
+  options_.disk->look();
+  const uint64_t offered = options_.disk->room_for_checkpoint();
+  EXPECT_GT(offered, 10 * kMiB);
+  std::vector<std::future<Result<>>> runs;
+  runs.reserve(workloads_.size());
+  for (Workload& workload : workloads_) {
+    runs.push_back(std::async([&]() -> Result<> {
+      workload.store->book_checkpoint(workload.last.index, offered);
+      CCR_TRY(workload.send(offered / kMiB));
+      CCR_TRY(workload.run(40));
+      return workload.check();
+    }));
+  }
+  for (auto& run : runs) ASSERT_OK(run.get());
+  EXPECT_EQ(size_.refusals(), 0);
+}
+
+TEST_F(LittleRoom, ABookingLastsUntilAMergeHasPassedItsEnd) {
+  size_.set(200 * kMiB);
+  Workload& workload = add(1);
+  ASSERT_OK(workload.fill());
+  workload.store->book_checkpoint(0, 100 * kMiB);
+  ASSERT_OK(workload.append());
+  workload.store->book_checkpoint(workload.last.index, 0);
+  ASSERT_OK(workload.append());
+  EXPECT_FALSE(options_.disk->admits(100 * kMiB, 0));
+  ASSERT_OK(workload.run(40));
+  EXPECT_TRUE(eventually([&] { return options_.disk->look().in_all > int64_t{100 * kMiB}; }));
+}
+
+// As after a restart, or under a primary of 0.6.0.
+TEST_F(LittleRoom, AMergePassesOverACheckpointThatWasNotBookedAndDoesNotFit) {
+  size_.set(100 * kMiB);
+  Workload& workload = add(1);
+  ASSERT_OK(workload.fill());
+  Hold hold = workload.store->hold(0);
+  ASSERT_OK(workload.send(60));
+  ASSERT_OK(workload.run(40));
+  ASSERT_OK(workload.send(0));
+  ASSERT_OK(workload.run(1));
+  hold.reset();
+  EXPECT_TRUE(eventually([&] { return options_.disk->look().in_all > int64_t{60 * kMiB}; }));
+  ASSERT_OK(workload.check());
+}
+
+TEST_F(LittleRoom, AComparisonHoldsNoMergeBack) {
+  size_.set(100 * kMiB);
+  Workload& workload = add(1);
+  ASSERT_OK(workload.fill());
+  ASSERT_OK(workload.run(1));
+  const auto snapshot = workload.store->snapshot_to_compare(workload.last.index, Pace::full_speed(),
+                                                            workload.store->hold(workload.last.index));
+  ASSERT_OK(snapshot);
+  ASSERT_OK(workload.run(120));
+}
+
+TEST_F(LittleRoom, AFolderOnAnotherFileSystemHasItsOwnBudget) {
+  std::filesystem::create_directory(scratch_ / "here");
+  std::filesystem::create_directory_symlink("/proc", scratch_ / "elsewhere");
+  EXPECT_EQ(budget_for(scratch_ / "here", {options_.disk}), options_.disk);
+  EXPECT_EQ(budget_for(scratch_ / "absent", {options_.disk}), options_.disk);
+  EXPECT_EQ(budget_for(scratch_ / "elsewhere", {options_.disk})->folder(), scratch_ / "elsewhere");
 }
 
 TEST_F(LittleRoom, NeighboursShareIt) {

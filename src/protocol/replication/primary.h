@@ -95,6 +95,7 @@ class Primary {
   const Log& log() const { return holding_.log; }
   const Streams& streams() const { return holding_.streams; }
   const Gateways& gateways() const { return gateways_; }
+  void set_most_unconfirmed_bytes(uint64_t bytes) { gateways_.set_most_unconfirmed_bytes(bytes); }
   Queries& queries() { return gateways_.queries(); }
   Datagrams& datagrams() { return gateways_.datagrams(); }
   void attach(AddressStream& address) { gateways_.attach(address); }

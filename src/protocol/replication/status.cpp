@@ -18,7 +18,8 @@ std::string_view describe(Readiness lack) {
   if (lack == Readiness::kStalling) return "has been stalling: a failover would be slow";
   if (lack == Readiness::kHasStalled) return "has been stalling for long: a failover would be slow";
   if (lack == Readiness::kDiskFull) return "has a full disk: a failover would wait for a new witness";
-  if (lack == Readiness::kNoAddress) return "cannot serve the address: see its --client-device";
+  if (lack == Readiness::kNoAddress)
+    return "cannot serve the address: see its --client-device and LimitNOFILE";
   if (lack == Readiness::kNoLog) return "cannot keep a stopgap log: a failover would wait for a new witness";
   if (lack == Readiness::kBehind) return "is behind in applying epochs: a failover would be slow";
   return "is not ready to run: a failover would be slow";

@@ -47,6 +47,7 @@ class Gateways {
   void end_epoch(Index index);  // after its updates are applied
   void release(Index index);
   void tick(bool may_release, bool behind_queue, Time now);
+  void set_most_unconfirmed_bytes(uint64_t bytes) { most_unconfirmed_bytes_ = bytes; }  // of all output
   Datagrams& datagrams() { return datagrams_; }
   Queries& queries() { return queries_; }
 
@@ -181,6 +182,7 @@ class Gateways {
   void send_output(GatewayId id, Gateway& gateway, bool may_release);
   void watch_output(GatewayId id, Gateway& gateway, bool may_retire, Time now);
   bool serves_another(Time now) const;
+  bool lacks_room() const;
   void retire(GatewayId id, Gateway& gateway, const std::string& reason);
   bool is_excused(const Gateway& gateway, Time now) const;
   void refuse(GatewayId id, const std::string& reason);
@@ -212,6 +214,7 @@ class Gateways {
   std::vector<std::string> routed_to_;  // the destinations that it was told with that
   Dials dials_;
   uint64_t failed_dials_ = 0;
+  uint64_t most_unconfirmed_bytes_ = UINT64_MAX;
   Queries queries_;
   Datagrams datagrams_;
   bool takes_turns_ = false;  // since a link was short, and until the backlog is fed

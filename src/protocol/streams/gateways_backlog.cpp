@@ -24,8 +24,10 @@ void Gateways::watch_output(GatewayId id, Gateway& gateway, bool may_retire, Tim
     lag.holds_input_until = gateway.released.output - kMaxUnconfirmedOutput;
     lag.held_since = now;
   }
-  const bool stops_others = may_retire && gateway.retirement == Gateway::Retirement::kNone &&
-                            gateway.released.output > confirmed + kMaxSpilledOutput && serves_another(now);
+  const bool is_far_behind = gateway.released.output > confirmed + kMaxSpilledOutput ||
+                             (gateway.released.output > confirmed && lacks_room());
+  const bool stops_others =
+      may_retire && gateway.retirement == Gateway::Retirement::kNone && is_far_behind && serves_another(now);
   if (std::exchange(lag.last_confirmed, confirmed) != confirmed || !stops_others) lag.stuck_since = now;
   if (now - lag.stuck_since < kRetireSilentAfter) return;
   retire(id, gateway, "it takes no output");
@@ -46,7 +48,19 @@ bool Gateways::holds_input() const {
       gateways_, [](const auto& one) { return one.second.is_input_held() && one.second.input.size() > 0; });
 }
 
+// A retired gateway's output goes only if the guest runs.
+bool Gateways::lacks_room() const {
+  uint64_t total = 0;
+  for (const auto& [id, gateway] : gateways_) {
+    if (gateway.retirement != Gateway::Retirement::kNone || gateway.closing) continue;
+    const uint64_t end = output_end(id);
+    total += end - std::min(end, gateway.output_confirmed);
+  }
+  return total > most_unconfirmed_bytes_;
+}
+
 bool Gateways::output_backlogged(Time now) const {
+  if (lacks_room()) return true;
   return std::ranges::any_of(gateways_, [&](const auto& one) {
     const auto& [id, gateway] = one;
     const uint64_t end = output_end(id);

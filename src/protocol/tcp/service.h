@@ -95,6 +95,7 @@ class Service {
 
   const Counters& counters() const { return commons_.counters; }
   const CookieKey& cookie_key() const { return strangers_.key(); }
+  size_t count_live() const { return commons_.live; }  // each has a socket, or soon will
   size_t count_open() const { return commons_.live - commons_.half_open; }
   uint64_t held_bytes() const { return commons_.parked_bytes + commons_.stored_bytes; }  // in the records
   size_t count_records() const { return connections_.size(); }
