@@ -7,3 +7,4 @@
 - **Not built:** to mirror all input to the standby, so that it has that segment. It would take twenty primaries' packets.
 - **Wrong guess:** the first script sent ten times as much. Its control then passed a second too, for lack of CPU.
 - **Test:** `tests/open_bugs` shows it.
+- **An attempt:** every successor now sends ICMP errors to a peer that still owes input. They undo only a timer's doubling, and waits of 1.2 and 2.1 s [remained](../windows-from-one-budget.md#each-alone).
