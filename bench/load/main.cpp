@@ -26,6 +26,8 @@ void add_options(CLI::App& app, Settings& settings) {
                  "IPv4 addresses; each server's sessions are spread over them")
       ->delimiter(',');
   app.add_flag("--own-addresses", settings.has_own_addresses, "--gateways has one address for each server");
+  app.add_flag("--seconds-by-server", settings.seconds_by_server,
+               "--json has each server's second_histograms");
   app.add_option("--ports", settings.ports, "One port for each server")->delimiter(',')->required();
   app.add_option("--sessions", settings.sessions, "For each server")->check(CLI::Range(1, 10'000));
   app.add_option("--symbols", settings.symbols, "As the servers were given")

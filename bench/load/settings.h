@@ -11,6 +11,7 @@ namespace ccr::load {
 struct Settings {
   std::vector<std::string> gateways{"127.0.0.1"};
   bool has_own_addresses = false;  // `gateways` then has one for each server
+  bool seconds_by_server = false;  // each has second_histograms
   std::vector<uint16_t> ports;     // one for each server
   uint32_t sessions = 200;         // for each server
   uint32_t symbols = 1000;

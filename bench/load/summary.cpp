@@ -78,6 +78,12 @@ Json describe(const Measurements& measured, double seconds) {
           {"series", series(measured.slices)}};
 }
 
+Json second_histograms(const Measurements& measured) {
+  Json histograms = Json::array();
+  for (const Histogram& second : by_second(measured.slices)) histograms.push_back(second.buckets());
+  return histograms;
+}
+
 std::string quantiles_text(std::string_view label, const Json& of) {
   return fmt::format("{:<13} p50 {:.3f}  p99 {:.3f}  p99.9 {:.3f}  max {:.3f} ms\n", label,
                      of["p50_ms"].get<double>(), of["p99_ms"].get<double>(), of["p999_ms"].get<double>(),
@@ -96,10 +102,10 @@ Json summarize(const Settings& settings, const Timetable& timetable, std::span<c
     pooled.merge(outcome.measurements);
     servers.push_back(describe(outcome.measurements, seconds));
     servers.back()["port"] = outcome.port;
+    if (settings.seconds_by_server)
+      servers.back()["second_histograms"] = second_histograms(outcome.measurements);
     if (!outcome.error.empty()) errors.push_back(fmt::format("port {}: {}", outcome.port, outcome.error));
   }
-  Json second_histograms = Json::array();
-  for (const Histogram& second : by_second(pooled.slices)) second_histograms.push_back(second.buckets());
   const auto worst = std::max_element(servers.begin(), servers.end(), [](const Json& a, const Json& b) {
     return a["latency"]["p99_ms"] < b["latency"]["p99_ms"];
   });
@@ -114,7 +120,7 @@ Json summarize(const Settings& settings, const Timetable& timetable, std::span<c
                   {"busiest_thread_share", busiest_thread_share},
                   {"worst_server", worst - servers.begin()},
                   {"pooled", describe(pooled, seconds)},
-                  {"second_histograms", std::move(second_histograms)}};
+                  {"second_histograms", second_histograms(pooled)}};
   summary["longest_wait_ms"] = Json(summary["pooled"]["latency"]["max_ms"]);
   summary["servers"] = std::move(servers);
   return summary;

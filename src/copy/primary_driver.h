@@ -85,6 +85,7 @@ class PrimaryDriver final : private Driver {
   void tend_succession(Time now);
   void take_loan();
   Result<> may_renew(protocol::CopyId witness);
+  control::PrimaryReport report_state(protocol::Primary& primary, Time now);  // and nothing else
   void watch_waits(protocol::Primary& primary, Time now);
   void count_sent(Time now);
   Time publish(protocol::Primary& primary);

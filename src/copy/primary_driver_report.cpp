@@ -31,30 +31,10 @@ void PrimaryDriver::count_sent(Time now) {
   tenure_.next_count = now + 100ms;
 }
 
-control::PrimaryReport PrimaryDriver::report(protocol::Primary& primary, Time now) {
-  count_sent(now);
-  const auto host_of = [&](protocol::Role role) {
-    const protocol::Member* replica = node_->record().replica(role);
-    return replica != nullptr ? replica->host : "";
-  };
-  const protocol::Status status = primary.status(now);
+control::PrimaryReport PrimaryDriver::report_state(protocol::Primary& primary, Time now) {
+  protocol::Status status = primary.status(now);
   control::PrimaryReport report{
-      .state = state_of(status.state),
-      .reason = status.reason,
-      .in_sync = status.in_sync,
-      .standby = host_of(protocol::Role::kStandby),
-      .witness = host_of(protocol::Role::kWitness),
-      .wire_bytes = tenure_.sent_bytes[protocol::Role::kStandby],
-      .witness_bytes = tenure_.sent_bytes[protocol::Role::kWitness],
-      .unprotected_us = whole_us(tenure_.states.unprotected()),
-      .holding_us = whole_us(tenure_.states.holding()),
-      .wire_bytes_per_second = tenure_.wire_rate.per_second(),
-      .gateways = primary.gateways().count_heard(protocol::kGatewayAbsentAfter, now),
-      .last_failover = tenure_.failover,
-      .waits = tenure_.waits.report(now),
-      .guest_busy_share = tenure_.load.busy_share(),
-      .longest_callback_us = whole_us(tenure_.load.longest_callback(now))};
-  if (address_) report.clients = address_->report();
+      .state = state_of(status.state), .reason = std::move(status.reason), .in_sync = status.in_sync};
   if (address_ && !address_->problem().empty() && report.state > control::State::kHolding) {
     report.state = control::State::kHolding;
     report.reason = "its primary cannot serve its address: " + address_->problem();
@@ -69,6 +49,35 @@ control::PrimaryReport PrimaryDriver::report(protocol::Primary& primary, Time no
     report.state = control::State::kDown;
     report.reason = node_->record().why_suspended();
   }
+  if (driver_) driver_->lower_state(report, now);
+  const protocol::Succession* succession = node_->succession();
+  if (succession != nullptr && succession->freezes_guest() && report.state > control::State::kHolding) {
+    report.state = control::State::kHolding;
+    report.reason = succession->stage();
+  }
+  return report;
+}
+
+control::PrimaryReport PrimaryDriver::report(protocol::Primary& primary, Time now) {
+  count_sent(now);
+  const auto host_of = [&](protocol::Role role) {
+    const protocol::Member* replica = node_->record().replica(role);
+    return replica != nullptr ? replica->host : "";
+  };
+  control::PrimaryReport report = report_state(primary, now);
+  report.standby = host_of(protocol::Role::kStandby);
+  report.witness = host_of(protocol::Role::kWitness);
+  report.wire_bytes = tenure_.sent_bytes[protocol::Role::kStandby];
+  report.witness_bytes = tenure_.sent_bytes[protocol::Role::kWitness];
+  report.unprotected_us = whole_us(tenure_.states.unprotected());
+  report.holding_us = whole_us(tenure_.states.holding());
+  report.wire_bytes_per_second = tenure_.wire_rate.per_second();
+  report.gateways = primary.gateways().count_heard(protocol::kGatewayAbsentAfter, now);
+  report.last_failover = tenure_.failover;
+  report.waits = tenure_.waits.report(now);
+  report.guest_busy_share = tenure_.load.busy_share();
+  report.longest_callback_us = whole_us(tenure_.load.longest_callback(now));
+  if (address_) report.clients = address_->report();
   for (const protocol::Laggard& one : primary.replicas().laggards(now))
     report.lags.push_back({one.member.role, one.member.host, one.bytes, whole_us(one.age), one.reason});
   report.lag_count = primary.replicas().count_lags();
@@ -76,11 +85,7 @@ control::PrimaryReport PrimaryDriver::report(protocol::Primary& primary, Time no
   if (driver_) driver_->report(report, now);
   if (const protocol::Succession* succession = node_->succession()) {
     report.upgrade = succession->stage();
-    if (succession->freezes_guest() && report.state > control::State::kHolding) {
-      report.state = control::State::kHolding;
-      report.reason = succession->stage();
-      report.throttled.clear();
-    }
+    if (succession->freezes_guest() && report.reason == report.upgrade) report.throttled.clear();
   }
   return report;
 }
@@ -100,7 +105,7 @@ void PrimaryDriver::watch_waits(protocol::Primary& primary, Time now) {
     if (follower.awaited()) tenure_.waits.on_held(follower.member(), follower.held(), now);
   }
   tenure_.waits.on_progress(primary.log().last().index, primary.released(), consumed, now);
-  if (tenure_.states.is_due(now)) tenure_.states.on_state(primary.status(now).state, now);
+  if (tenure_.states.is_due(now)) tenure_.states.on_state(report_state(primary, now).state, now);
   if (node_->rests()) tenure_.waits.on_rest(now);
   if (!tenure_.waits.is_due(now)) return;
 

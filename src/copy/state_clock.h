@@ -1,14 +1,14 @@
 // How long a primary has been in each state other than `protected`. No I/O; one thread.
 #pragma once
 
-#include "protocol/replication/status.h"
+#include "control/messages.h"
 #include "protocol/timing.h"
 
 namespace ccr::copy {
 
 class StateClock {
  public:
-  using State = protocol::Status::State;
+  using State = control::State;
 
   explicit StateClock(Time now) : looked_(now), since_(now) {}
 
@@ -18,6 +18,7 @@ class StateClock {
     if (state_ == State::kUnprotected) unprotected_ += now - looked_;
     if (state_ == State::kHolding)
       holding_ += std::max(0ns, now - std::max(looked_, since_ + protocol::kHeartbeatInterval));
+    state = std::max(state, State::kHolding);  // replies wait while it is down too
     if (std::exchange(state_, state) != state) since_ = now;
     looked_ = now;
   }

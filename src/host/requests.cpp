@@ -226,6 +226,11 @@ control::HostReport Requests::survey(std::optional<protocol::WorkloadId> only) {
 control::HostReport Requests::checked_survey(std::optional<protocol::WorkloadId> only) {
   const Time asked = Clock::now();
   control::HostReport report = survey(only);
+  std::set<protocol::CopyId> seemed_protected;
+  for (const control::CopyReport& copy : report.copies) {
+    if (copy.primary && copy.primary->state == control::State::kProtected)
+      seemed_protected.insert(copy.member.id);
+  }
   std::set<std::string> addresses = standbys_to_check(report);
   if (!addresses.empty()) addresses.insert(identity_.address);  // to go on without a replica takes a swap too
   const std::set<std::string> failing = standby_checks_.failing(std::move(addresses), asked);
@@ -242,6 +247,13 @@ control::HostReport Requests::checked_survey(std::optional<protocol::WorkloadId>
                                        : std::string(protocol::kPrimaryLacksEtcdReason);
   }
   witness_room_.check(report.copies, asked + kReportLimit);
+  for (control::CopyReport& copy : report.copies) {
+    if (!copy.primary) continue;
+    const bool has_lapsed =
+        copy.primary->state != control::State::kProtected && seemed_protected.contains(copy.member.id);
+    copy.primary->unprotected_us +=
+        whole_us(lapses_.add(copy.record.spec.id, copy.member.id, has_lapsed, asked));
+  }
   return report;
 }
 

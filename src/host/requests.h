@@ -3,6 +3,7 @@
 
 #include "control/server.h"
 #include "host/census.h"
+#include "host/report_lapses.h"
 #include "host/running_program.h"
 #include "host/standby_checks.h"
 #include "host/upgrade.h"
@@ -74,6 +75,7 @@ class Requests final : public control::Handler {
   Census census_{copies_};
   StandbyChecks standby_checks_{services_.notaries.links()};
   WitnessRoom witness_room_{services_, census_};
+  ReportLapses lapses_;
   const directory::HostInfo identity_;
   std::mutex turn_mutex_;  // from counting resyncs until the next one counts
   std::mutex mutex_;

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "host/report_lapses.h"
+
 namespace ccr::copy {
 namespace {
 
@@ -19,6 +21,18 @@ TEST(StateClock, CountsEveryLapseButOneLateHeartbeat) {
   stay(kProtected, 1s);
   EXPECT_EQ(clock.unprotected(), 10ms);
   EXPECT_EQ(clock.holding(), 40ms);
+}
+
+TEST(ReportLapses, CountOnlyBetweenTwoReportsOfOnePrimaryThatFindOne) {
+  host::ReportLapses lapses;
+  const Time start{};
+  EXPECT_EQ(lapses.add(1, 7, true, start), 0s);
+  EXPECT_EQ(lapses.add(1, 7, true, start + 2s), 2s);
+  EXPECT_EQ(lapses.add(1, 7, true, start + 1s), 2s);  // two reports may overtake each other
+  EXPECT_EQ(lapses.add(2, 8, false, start + 3s), 0s);
+  EXPECT_EQ(lapses.add(1, 7, false, start + 4s), 2s);
+  EXPECT_EQ(lapses.add(1, 7, true, start + 6s), 2s);
+  EXPECT_EQ(lapses.add(1, 9, true, start + 8s), 0s);
 }
 
 }  // namespace
