@@ -12,6 +12,8 @@ using directory::HostInfo;
 constexpr uint64_t kBacklogUs = 50'000;
 constexpr double kDeniedShare = 0.25;  // a sound guest on two busy cores loses about a tenth
 constexpr int kTellingSeconds = 4;
+constexpr double kHeavySteal = 0.3;
+constexpr double kBusyEpochsPerSecond = 20;
 
 constexpr double kCoresForAPrimary = 1.25;
 constexpr double kUsualSteal = 0.05;
@@ -24,6 +26,16 @@ void Starvation::add(const PrimaryReport& report, const Cores& cores) {
   const bool has_backlog = std::min(report.waits.oldest_us, report.waits.guest.p99_us) >= kBacklogUs;
   const bool is_denied = report.guest_core_wait_share + cores.stolen_share >= kDeniedShare;
   seconds_ = std::clamp(seconds_ + (has_backlog && is_denied ? 1 : -1), 0, 2 * kTellingSeconds);
+  const bool is_stolen =
+      cores.stolen_share >= kHeavySteal && report.epochs_per_second >= kBusyEpochsPerSecond;
+  stolen_seconds_ = is_stolen ? std::min(stolen_seconds_ + 1, kTellingSeconds) : 0;
+}
+
+bool Starvation::is_stolen_from() const { return stolen_seconds_ == kTellingSeconds; }
+
+bool is_stolen_from_alone(const Cores& here, const std::vector<Cores>& peers) {
+  const auto is_better = [&](const Cores& there) { return 3 * there.stolen_share <= here.stolen_share; };
+  return here.stolen_share >= kHeavySteal && 2 * std::ranges::count_if(peers, is_better) > std::ssize(peers);
 }
 
 bool Starvation::lasts() const { return seconds_ >= kTellingSeconds; }

@@ -10,10 +10,17 @@ class Starvation {
  public:
   void add(const PrimaryReport& report, const Cores& cores);  // about once a second
   bool lasts() const;
+  // It keeps up, but its hypervisor takes so much that most replies wait for a core.
+  bool is_stolen_from() const;
 
  private:
-  int seconds_ = 0;  // in which it was starved, less the others
+  int seconds_ = 0;         // in which it was starved, less the others
+  int stolen_seconds_ = 0;  // in a row
 };
+
+// Whether most of those hosts, which run primaries too, lose far less to their hypervisors. An idle host
+// shows nothing, since little is stolen from it.
+bool is_stolen_from_alone(const Cores& here, const std::vector<Cores>& peers);
 
 // By a margin that two hosts on one machine never show.
 bool has_more_cpu(const Cores& there, const Cores& here);

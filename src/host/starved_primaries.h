@@ -14,15 +14,25 @@ class StarvedPrimaries {
   void step(Time now);  // moves at most one
 
  private:
-  std::vector<protocol::Record> find_starved();
-  Result<> move(const protocol::Record& record);
+  enum class Cause : uint8_t { kBacklog, kSteal };
+  struct Spell {
+    std::vector<protocol::Record> primaries;
+    Time calm{};  // when there was none, or one had just left
+    Time next_look{};
+  };
+
+  void watch();
+  bool look(Spell& spell, Cause cause, Time now);  // true if one moves
+  Result<> move(const protocol::Record& record, Cause cause);
+  std::vector<control::Cores> ask_peers(std::vector<directory::HostInfo> hosts,
+                                        protocol::WorkloadId workload);
   std::optional<directory::HostInfo> if_it_will_do(const std::string& address, protocol::WorkloadId workload);
 
   Services& services_;
   Requests& requests_;
   std::map<protocol::CopyId, control::Starvation> watches_;
-  Time calm_{};  // when none was starved, or one had just left
-  Time next_look_{};
+  Spell starved_;
+  Spell stolen_from_;
   Time avoided_until_{};
 };
 

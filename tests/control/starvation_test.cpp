@@ -46,6 +46,30 @@ TEST(Starvation, NorAreRepliesThatWaitForReplicas) {
   EXPECT_EQ(seconds_to_tell({report}), 600);
 }
 
+TEST(Starvation, OneThatKeepsUpIsStolenFromOnlyWhileBusyAndForSecondsOnEnd) {
+  control::Starvation starvation;
+  control::PrimaryReport report = report_of(5ms, 0);
+  const auto after = [&](int seconds, double stolen_share) {
+    while (seconds-- > 0) starvation.add(report, {.stolen_share = stolen_share});
+    return starvation.is_stolen_from();
+  };
+  EXPECT_FALSE(after(60, 0.5));
+  report.epochs_per_second = 500;
+  EXPECT_FALSE(after(3, 0.5));
+  EXPECT_FALSE(after(60, 0.25));
+  EXPECT_FALSE(after(3, 0.5));
+  EXPECT_TRUE(after(1, 0.5));
+  EXPECT_FALSE(starvation.lasts());
+}
+
+TEST(Starvation, ItLeavesOnlyIfMostOtherPrimariesLoseFarLess) {
+  using control::is_stolen_from_alone;
+  EXPECT_TRUE(is_stolen_from_alone({1.2, 0.52}, {{1.4, 0.03}, {1.4, 0.45}, {1.3, 0.07}}));
+  EXPECT_FALSE(is_stolen_from_alone({1.2, 0.4}, {{1.4, 0.03}, {1.4, 0.3}}));
+  EXPECT_FALSE(is_stolen_from_alone({1.2, 0.4}, {{1.4, 0.2}, {1.4, 0.2}, {1.3, 0.2}}));
+  EXPECT_FALSE(is_stolen_from_alone({1.2, 0.4}, {}));
+}
+
 TEST(Starvation, ABetterHostHasIdleCoresThatAreNotAsStolen) {
   EXPECT_TRUE(has_more_cpu({1.9, 0.01}, {0.4, 0.0}));
   EXPECT_TRUE(has_more_cpu({1.9, 0.15}, {6.0, 0.4}));
