@@ -97,7 +97,7 @@ Result<bool> Homing::look_at(const protocol::Record& record, Time now) {
                   : control::next_move(record, hosts, outreach_.out_of_reach(record.spec.id), random_());
   if (!move) return false;
   CCR_TRY(move->role == Role::kPrimary ? requests_.hand_primary_on(record.spec.id)
-                                       : requests_.replace(record.spec.id, move->role, move->target, 0));
+                                       : requests_.move_back(record.spec.id, move->role, move->target));
   watch = {.recent_moves = watch.recent_moves + 1, .last_seen = now, .last_move = now};
   const Role other = move->role == Role::kStandby ? Role::kWitness : Role::kStandby;
   const std::string event =

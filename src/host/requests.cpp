@@ -358,6 +358,14 @@ Result<> Requests::replace(protocol::WorkloadId workload, Role role, const std::
   });
 }
 
+Result<> Requests::move_back(protocol::WorkloadId workload, Role role, const std::string& target) {
+  CCR_TRY(with_primary(workload, [&](protocol::Primary& primary) -> Result<> {
+    const bool was_late = std::ranges::count(primary.replicas().late_hosts(Clock::now()), target) > 0;
+    return was_late ? fail("{} has been slow within the last 10 minutes", target) : Result<>();
+  }));
+  return replace(workload, role, target, 0);
+}
+
 Result<> Requests::evict(protocol::WorkloadId workload, protocol::CopyId standby, const std::string& reason) {
   return with_primary(
       workload, [&](protocol::Primary& primary) { return primary.evict(standby, reason, Clock::now()); });

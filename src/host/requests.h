@@ -34,6 +34,8 @@ class Requests final : public control::Handler {
   Result<> switchover(protocol::WorkloadId workload, bool may_settle_dispute) override;
   Result<> replace(protocol::WorkloadId workload, protocol::Role role, const std::string& target,
                    protocol::CopyId leaving) override;
+  // As replace, but not to a host that a replica has just left for being late.
+  Result<> move_back(protocol::WorkloadId workload, protocol::Role role, const std::string& target);
   Result<> evict(protocol::WorkloadId workload, protocol::CopyId standby, const std::string& reason) override;
   Result<control::UpgradeReport> upgrade(const control::Upgrade& request,
                                          const std::function<bool()>& caller_gone) override {

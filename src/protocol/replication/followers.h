@@ -6,6 +6,7 @@
 #include <set>
 
 #include "pacing/throttle.h"
+#include "protocol/liveness/race.h"
 #include "protocol/record/record_keeper.h"
 #include "protocol/replication/follower.h"
 
@@ -67,6 +68,9 @@ class Followers {
   bool is_held_back(Time now) const;  // by a link that is slow or strained, or has just stopped
   void survey_queues(std::vector<pacing::Queue>& queues, Time now) const;
 
+  Race& race() { return race_; }  // LagWatch runs it
+  const Race& race() const { return race_; }
+
  private:
   bool can_spare(const Follower& follower, Time now) const;
   ptrdiff_t count_heard(Time now) const;  // on other hosts
@@ -75,6 +79,7 @@ class Followers {
   const Log& log_;
   std::list<Follower> all_;
   Disks disks_;
+  Race race_;
   Time timely_at_;           // when one on another host last had a lease, or none was heard
   std::set<CopyId> opened_;  // those that have a copy which this primary can go on with
 };

@@ -22,6 +22,7 @@ class HostSearch {
     replacement_ = {replica, "", std::move(avoid)};
   }
   void cancel_mending();
+  bool mends(CopyId id) const { return replaces(id) && !replacement_->avoid.empty(); }
   bool replaces(CopyId id) const { return replacement_ && replacement_->leaving.id == id; }
 
   bool is_due(const Cover& cover, Time now);
@@ -35,6 +36,10 @@ class HostSearch {
   void on_failed(const Member& replica, Time now);
   bool on_slow(const std::string& host,
                Time now);  // no slow replica moves there for long. True if that is news.
+  // A replica there was far later than the others, or no quicker (L7). For long, only an operator or a repair
+  // puts another there.
+  void on_late(const std::string& host, Time now);
+  std::vector<std::string> late_hosts(Time now) const;
   void on_own_disk_late() { doubts_own_disk_ = true; }     // it then comes last
   void on_disk_mended() { own_disk_shunned_until_ = {}; }  // what it refused before says nothing
   void on_resync_failed(const Member& recruit, std::string obstacle, Time now);
@@ -84,6 +89,7 @@ class HostSearch {
 
   std::map<std::string, Time> shunned_;  // other hosts that failed lately, and until when
   std::map<std::string, Time> slow_;     // likewise
+  std::map<std::string, Time> late_;     // likewise
   std::set<std::string> stand_ins_;
   bool doubts_own_disk_ = false;
   Time own_disk_shunned_until_{};

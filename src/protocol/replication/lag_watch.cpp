@@ -64,7 +64,20 @@ Time LagWatch::tick(bool may_step_aside, Time now) {
     if (next > now) due_ = std::min(due_, next);
   }
   if (!has_doubt) asked_.reset();
+  run_race(now);
   return due_;
+}
+
+// The home witness shares the primary's cores, and it is the primary that leaves a host which lacks them.
+void LagWatch::run_race(Time now) {
+  runners_.clear();
+  for (const Follower& one : followers_) {
+    if (!one.has_reconciled() || one.is_down() || (one.is_lagging() && !one.is_current())) continue;
+    const bool waits_for_core = !followers_.is_elsewhere(one) && contention_.may_witness_wait_for_core();
+    runners_.push_back({one.member().id, one.held(), one.gauge().round_trip(), !one.is_named(),
+                        waits_for_core || one.link_stays_short(now)});
+  }
+  followers_.race().tick(runners_, log_.last().index, now);
 }
 
 // A witness's host would answer while its disk stalls.

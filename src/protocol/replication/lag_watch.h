@@ -17,6 +17,7 @@ class LagWatch {
 
  private:
   void knock(Follower& follower, Time now) const;
+  void run_race(Time now);
   void watch_disks(Time now);
   bool has_excuse(const Follower& follower, Time now) const;
   void follow(Follower& follower, Time now) const;
@@ -29,6 +30,7 @@ class LagWatch {
   Followers& followers_;
   const Log& log_;
   Contention contention_;
+  std::vector<Race::Runner> runners_;  // only for its room
   Time due_ = Time::max();
   std::optional<Time> asked_;  // etcd, in this wait
   std::optional<Duration> answered_in_;

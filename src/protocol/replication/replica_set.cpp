@@ -220,7 +220,8 @@ void ReplicaSet::tick(bool may_swap, Time now) {
   sift(recruits_, [&](Recruit& one) { return advance(one, now); });
   if (may_swap) membership_.tick(now);
   if (context_.keeper.unsettled() || now < makes_way_until_) return;
-  unfit_copies_.tick(is_resyncing(), now);
+  if (!late_copies_.is_moving()) unfit_copies_.tick(is_resyncing(), now);
+  late_copies_.tick(now);
   if (repair_.unfilled() == nullptr) seek_recruit(now);
 }
 
@@ -405,6 +406,7 @@ void ReplicaSet::start(Recruit& recruit, Time now) {
 
 bool ReplicaSet::is_ready(const Recruit& recruit, const Follower& follower, Time now) const {
   if (!recruit.filled || !follower.within_lease(now) || !cover(now).lets_output_flow()) return false;
+  if (!late_copies_.may_join(recruit.member)) return false;
   const Follower* holder =
       recruit.member.role == Role::kStandby ? followers_.recorded(Role::kStandby) : nullptr;
   if (holder != nullptr && holder->ready() && holder->within_lease(now) && !follower.ready()) return false;

@@ -2,6 +2,7 @@
 // (R3, L4). Membership records the outcome.
 #pragma once
 
+#include "protocol/replication/late_copies.h"
 #include "protocol/replication/membership.h"
 #include "protocol/replication/repair.h"
 #include "protocol/replication/unfit_copies.h"
@@ -47,6 +48,7 @@ class ReplicaSet {
   bool awaits_epoch_end() const;
   bool is_at_a_loss() const { return !is_resyncing() && !search_.obstacle().empty(); }
   bool has_no_fitter_host() const { return unfit_copies_.has_found_no_host(); }
+  std::vector<std::string> late_hosts(Time now) const { return search_.late_hosts(now); }
   bool has_no_third_rack() const { return search_.cannot_move_out(); }
   // Its entries reach no other host, though small messages do. So the fault seems to be this host's.
   bool sends_into_a_hole(Time now) const;
@@ -91,6 +93,7 @@ class ReplicaSet {
   HostSearch& search_ = repair_.search;
   Membership membership_;
   UnfitCopies unfit_copies_{context_, followers_, second_disk_, search_};
+  LateCopies late_copies_{context_, followers_, repair_};
   bool laggard_is_ready_ = false;
   uint64_t lags_ = 0;
   Time evicts_until_{};
