@@ -124,13 +124,22 @@ With `--in-bursts --fault kill --tries 3`, the victims paused for 323 to 697 ms.
 
 ## A replica that turns slow
 
-`Rhythm` takes that for a queue, and reads less often. [A patch](../experiments/read_gap/README.md) reads up to eight times in a hold while the tick shows cores to spare. With 943205bf, two guests on eight vCPUs had these p50/p99, in ms:
+`Rhythm` took that for a queue, and read less often. But with cores to spare a later read hastens nothing, and a request then waits for the gap as well as for the disk. So while the tick is at its shortest, a long hold now has eight reads.
 
-| | As shipped | Patched |
-|---|---|---|
-| The far syncs turn 5 ms, in a model | 13/21 | 12/17 |
-| 20 ms | 46/66 | 37/49 |
-| A real disk | 1.2/2.7 | 1.3/2.8 |
+These are p50/p99 in ms of the median slot, from one run each of [`experiments/run gap` and `crowd`](../experiments/two_of_three/README.md), on a quiet machine with 32 vCPUs. A slow sync is a sleep. That build read eight times in any hold.
 
-**It does not ship, since nobody has timed it on a crowded rack.** A second sitting lost 30 to 60% of its CPU to the hypervisor, and could not tell the two apart: one guest's median was 36 to 55 ms either way, with no slow disk.
-It did show that the patch keeps off while cores are short. In three runs, under 1% of the gaps were its own. Forced on there, behind syncs of 20 ms, it raised the median from 86 to 118 ms and from 97 to 482, in one run each. So all rests on that guard.
+| | Before | Eight reads | Appends a second for each guest |
+|---|---|---|---|
+| One guest, and the far syncs turn 5 ms | 9.7/15.2 | 8.6/11.3 | 360 to 1,183 |
+| They turn 20 ms | 44/66 | 34/44 | |
+| All syncs take 5 ms from the start | 10.2/12.5 | 9.9/11.4 | |
+| All take 0.5 ms | 1.3/1.8 | 1.3/2.4 | |
+| On tmpfs | 0.28/0.87 | 0.27/0.88 | |
+| Four guests on the real disk | 1.8/3.1 | 1.8/3.4 | |
+| Ten | 3.6/10.8 | 3.8/12.1 | 1,466 to 1,707 |
+| Twenty | 9.6/19.2 | 10.2/22.8 | 322 to 313 |
+
+Twenty have a long tick, and so should run the same code either way. That row shows the noise. Still, every row with a quick disk leans the same way, and ten made a sixth more appends.
+**So what ships leaves holds of under 4 ms as they were,** and also a surge and its drain, which were not timed. It was not timed again with those two conditions.
+
+The condition on the tick matters. On a machine that lost half of its CPU to the hypervisor, it kept the new gap off for over 99% of the time. Forced on there, behind syncs of 20 ms, the gap raised the median from 86 to 118 ms and from 97 to 482, in one run each.

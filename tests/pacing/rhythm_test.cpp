@@ -31,6 +31,22 @@ TEST(Rhythm, ReadsAreAsFarApartAsEpochsQueue) {
   EXPECT_EQ(rhythm.gap(0ms), 0ms);
 }
 
+TEST(Rhythm, WithSpareCoresAReplicaThatTurnsSlowStillGetsSeveralEpochsAtATime) {
+  Rhythm rhythm;
+  release(rhythm, 100, 500us);
+  EXPECT_EQ(rhythm.gap_with_spare_cores(250us), 250us);
+  release(rhythm, 200, 3ms);
+  EXPECT_EQ(rhythm.gap_with_spare_cores(250us), rhythm.gap(250us));
+
+  release(rhythm, 300, 24ms);
+  EXPECT_GT(rhythm.gap(1ms), 23ms);
+  EXPECT_GT(rhythm.gap_with_spare_cores(1ms), 2900us);
+  EXPECT_LE(rhythm.gap_with_spare_cores(1ms), 3ms);
+
+  release(rhythm, 200, 2s);
+  EXPECT_EQ(rhythm.gap_with_spare_cores(1ms), Rhythm::kLongestGap);
+}
+
 TEST(Rhythm, OneStallChangesNothing) {
   Rhythm rhythm;
   release(rhythm, 200, 500us);
