@@ -38,7 +38,7 @@ A new kind of message would close a link to 0.6.0, and a new version of the link
 Each address had a quarter of the host's limit, however many there were. Now all share three quarters, standbys included, and each gets two thirds of what the others leave. Equal parts would not do here, since a connection cannot be taken back when another workload arrives.
 Addresses that grow at once can overshoot by what connects in 10 ms and a round trip, for which half of the reserve is slack. Whatever is booked, a takeover leaves the last sixteenth alone, so a host can always reach its replicas.
 
-**The limit of an address fell from 65,536 connections to 8,192** (bug [16200](bugs/bug-16200-full-address-pauses-too-long.md)). A takeover makes each socket again, in about 55 µs. With 8,192 a kill paused a client for 0.77 s and lost none, in one run on cores of which half was stolen.
+**The limit of an address fell from 65,536 connections to 8,192** (bug [16200](bugs/bug-16200-full-address-pauses-too-long.md)). A takeover makes each socket again, in about 55 µs. With 8,192 a kill lost none, and paused a client for 0.77, 0.81 and 1.5 s. Other tests shared the cores in all three runs, and most of them in the last. So the limit leaves little slack.
 The machine allowed a process 20,000 open files, so nothing larger was run: not two full addresses on one host, nor the packaged limit.
 
 ## What it does not do
