@@ -8,6 +8,7 @@
 
 #include "base/hash.h"
 
+#include "base/file_parts.h"
 #include "base/shortage.h"
 
 namespace ccr {
@@ -83,11 +84,16 @@ Result<Bytes> read_file(const Path& path, size_t max_size) {
 }
 
 Result<> replace_file(const Path& path, ByteView bytes, mode_t mode) {
+  return replace_file_by_parts(path, {&bytes, 1}, mode);
+}
+
+Result<> replace_file_by_parts(const Path& path, std::span<const ByteView> parts, mode_t mode) {
   const Path draft = fmt::format("{}.{:x}.new", path.string(), random_id());
   const auto write = [&]() -> Result<> {
     {
       const Fd fd = CCR_TRY(open_file(draft, O_WRONLY | O_CREAT | O_EXCL, mode));
-      CCR_TRY(write_at(fd.get(), bytes, 0));
+      for (uint64_t at = 0; const ByteView part : parts)
+        CCR_TRY(write_at(fd.get(), part, std::exchange(at, at + part.size())));
       if (::fsync(fd.get()) != 0) return fail_errno("sync {}", path.string());
     }
     if (::rename(draft.c_str(), path.c_str()) != 0) return fail_errno("replace {}", path.string());

@@ -1,6 +1,8 @@
 #include "base/heap.h"
 
 #include <malloc.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -59,6 +61,14 @@ void* allocate(size_t size) {
 }
 
 void deallocate(void* memory) { pool.owns(memory) ? pool.give_back(memory) : ::free(memory); }
+
+void forget_pages(ByteView part) {
+  const auto page = static_cast<size_t>(::sysconf(_SC_PAGESIZE));
+  const size_t skipped = -reinterpret_cast<uintptr_t>(part.data()) % page;
+  if (part.size() < skipped + kPooledFrom + page || pool.owns(part.data())) return;
+  ::madvise(const_cast<uint8_t*>(part.data()) + skipped, (part.size() - skipped) / page * page,
+            MADV_DONTNEED);
+}
 
 void pool_this_threads_buffers() { pool_hint = static_cast<uint32_t>(random_id()); }
 const BufferPool& buffer_pool() { return pool; }

@@ -17,6 +17,8 @@ void widen_this_threads_arena();
 // As malloc and free. On a thread that has asked for it, large buffers come from the pool while it has room.
 void* allocate(size_t size);
 void deallocate(void* memory);
+// The whole pages in a part of one's own large buffer take no more memory, and may read as zeros.
+void forget_pages(ByteView part);
 void pool_this_threads_buffers();
 const BufferPool& buffer_pool();
 

@@ -172,7 +172,8 @@ class Copy final : private protocol::Environment {
   std::string discarded_;
   std::set<protocol::CopyId> asked_after_;  // whose hosts have yet to answer
   DescriptorBudget::Account descriptors_{services_.descriptors};
-  bool has_booked_sockets_ = false;  // as a primary
+  bool has_booked_sockets_ = false;          // as a primary
+  MemoryBudget::Booking checkpoint_memory_;  // as a witness
   Bookings bookings_;
   ClientLimits limits_;
   Time next_booking_{};

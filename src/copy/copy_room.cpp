@@ -15,10 +15,13 @@ Room Copy::room(const Booking& booking) {
   if (disk_ != nullptr) {
     disk_->store()->book_checkpoint(booking.from, booking.amount);
     room.disk_bytes = services_.disk->room_for_checkpoint();
+    checkpoint_memory_ =
+        services_.memory.book_output(spec_.id, booking.amount * (MemoryBudget::kOutputCopies / 2));
   } else {
     descriptors_.book(booking.amount);
     room.connections = descriptors_.most();
   }
+  if (spec_.has_address()) room.stored_bytes = services_.memory.room_for_output(spec_.id);
   return room;
 }
 

@@ -8,7 +8,9 @@
 namespace ccr::copy {
 namespace {
 
-constexpr Duration kForgetShortfallAfter = 1min;  // the workload may have run and shrunk since
+constexpr Duration kForgetShortfallAfter = 1min;   // the workload may have run and shrunk since
+constexpr uint64_t kOutputInBuffers = 192 * kMiB;  // of those for a burst, which come on top of the capacity
+constexpr uint64_t kLeastOutputRoom = 8 * kMiB;    // less would reset clients that keep up
 
 uint64_t beyond(uint64_t bytes, uint64_t limit) { return bytes - std::min(bytes, limit); }
 
@@ -114,6 +116,23 @@ bool MemoryBudget::lend(Booking& loan, uint64_t bytes, uint64_t most_in_all) {
   if (*lent_ + bytes - loan.bytes() > std::min(free / 2, most_in_all)) return false;
   loan = {lent_, bytes};
   return true;
+}
+
+MemoryBudget::Booking MemoryBudget::book_output(protocol::WorkloadId workload, uint64_t bytes_of_all_copies) {
+  const std::lock_guard lock(mutex_);
+  if (bytes_of_all_copies == 0) return {};
+  std::shared_ptr<std::atomic<uint64_t>>& total = outputs_[workload];
+  if (!total) total = std::make_shared<std::atomic<uint64_t>>();
+  return {total, bytes_of_all_copies};
+}
+
+uint64_t MemoryBudget::room_for_output(protocol::WorkloadId workload) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(outputs_, [](const auto& one) { return one.second.use_count() == 1; });
+  uint64_t taken = images_locked() + beyond(*lent_, kOwnBytes);
+  for (const auto& [other, total] : outputs_) taken += other == workload ? 0 : total->load();
+  return std::max(beyond(within_cgroup(capacity_ + kOutputInBuffers), taken) / kOutputCopies,
+                  kLeastOutputRoom);
 }
 
 uint64_t MemoryBudget::largest_resident_bytes() {

@@ -57,6 +57,12 @@ class MemoryBudget {
   // The loan comes to `bytes`. If that is too much more, or all would pass `most_in_all`, it stays as it is.
   bool lend(Booking& loan, uint64_t bytes, uint64_t most_in_all = UINT64_MAX);
 
+  // Clients' output is in memory up to six times: three on a primary, and three on its witness while that is
+  // renewed and scrubbed. Any replica's host may come to have both. Images outrank it.
+  static constexpr uint64_t kOutputCopies = 6;
+  Booking book_output(protocol::WorkloadId workload, uint64_t bytes_of_all_copies);
+  uint64_t room_for_output(protocol::WorkloadId workload);  // for one copy, with what is booked for it
+
   uint64_t capacity() const { return capacity_; }
   bool overcommits() const { return overcommit_; }
   uint64_t used();
@@ -90,6 +96,7 @@ class MemoryBudget {
   std::mutex mutex_;
   std::vector<Claim> claims_;
   std::map<protocol::WorkloadId, Shortfall> shortfalls_;
+  std::map<protocol::WorkloadId, std::shared_ptr<std::atomic<uint64_t>>> outputs_;
   const std::shared_ptr<std::atomic<uint64_t>> booked_ = std::make_shared<std::atomic<uint64_t>>();
   const std::shared_ptr<std::atomic<uint64_t>> lent_ = std::make_shared<std::atomic<uint64_t>>();
 };

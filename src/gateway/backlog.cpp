@@ -3,14 +3,14 @@
 #include <sys/socket.h>
 
 #include <array>
-#include <ranges>
 #include <utility>
 
 namespace ccr::gateway {
 namespace {
 
 constexpr size_t kChunkSize = 32 * kKiB;  // a chunk takes no more once it has this much
-constexpr size_t kChunksPerSend = 16;
+constexpr size_t kChunksPerSend = 256;
+constexpr size_t kBytesPerSend = 256 * kKiB;  // no further chunk is offered
 
 }  // namespace
 
@@ -51,12 +51,15 @@ std::vector<Blob> Backlog::contents() {
 Result<Sent> Backlog::send_to(int socket) {
   std::array<iovec, kChunksPerSend> parts;
   size_t part_count = 0;
+  size_t offered = 0;
+  const auto has_room = [&] { return part_count < parts.size() && offered < kBytesPerSend; };
   const auto offer = [&](ByteView chunk) {
     const size_t skip = part_count == 0 ? sent_of_first_ : 0;
     parts[part_count++] = {const_cast<uint8_t*>(chunk.data()) + skip, chunk.size() - skip};
+    offered += chunk.size() - skip;
   };
-  for (const Blob& chunk : full_ | std::views::take(parts.size())) offer(chunk.view());
-  if (part_count < parts.size()) offer(last_);
+  for (auto chunk = full_.begin(); chunk != full_.end() && has_room(); ++chunk) offer(chunk->view());
+  if (has_room()) offer(last_);
   const Sent sent = CCR_TRY(send_parts(socket, std::span(parts).first(part_count)));
   pop(sent.bytes);
   return sent;

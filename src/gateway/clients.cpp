@@ -17,6 +17,8 @@ constexpr std::chrono::seconds kIdleBeforeProbe = 30s;
 constexpr Duration kLongestProbeInterval = 15s;
 constexpr int kLooksPerSilence = 20;
 constexpr int kArrivalsPerTurn = 16;
+constexpr uint64_t kWrittenPerTurn = 4 * kMiB;
+constexpr size_t kAlwaysWrittenBytes = 4 * kKiB;
 
 bool all_acknowledged(const Fd& socket) { return net::delivery_of(socket.get()).outstanding_bytes == 0; }
 
@@ -226,10 +228,7 @@ void Clients::line_up_to_write(Client& client) {
 
 void Clients::serve(Time now) {
   follow_answers(now);
-  being_served_.swap(line_to_write_);
-  for (Client* client : being_served_) write_to(*client, now);
-  being_served_.clear();
-  replies_.clear();
+  serve_writers(now);
   police_total();
 
   // Before those who are in line, since they may take all the room each time.
@@ -315,6 +314,32 @@ void Clients::read_from(Client& client, Time now) {
   }
 }
 
+// Once a turn has written enough, those with much to take stay in line, ahead of those that it has served.
+void Clients::serve_writers(Time now) {
+  being_served_.swap(line_to_write_);
+  written_in_turn_ = 0;
+  auto put_off = being_served_.begin();
+  for (Client* client : being_served_) {
+    if (written_in_turn_ < kWrittenPerTurn ||
+        client->backlog.size() + replies_.size(client->replies) <= kAlwaysWrittenBytes) {
+      write_to(*client, now);
+    } else {
+      put_off_writing(*client, now);
+      *put_off++ = client;
+    }
+  }
+  line_to_write_.insert(line_to_write_.begin(), being_served_.begin(), put_off);
+  being_served_.clear();
+  replies_.clear();
+}
+
+void Clients::put_off_writing(Client& client, Time now) {
+  const size_t backlog_before = client.backlog.size();
+  if (backlog_before == 0) client.connection.on_all_taken(now);
+  replies_.move_to(client.replies, client.backlog);
+  total_backlog_ += client.backlog.size() - backlog_before;
+}
+
 void Clients::write_to(Client& client, Time now) {
   client.in_line_to_write = false;
   send_output(client, now);
@@ -352,6 +377,7 @@ void Clients::send_output(Client& client, Time now) {
   if (sent->bytes == 0) return;
   client.connection.on_taken(sent->bytes, now);
   counters_.output_bytes.add(sent->bytes);
+  written_in_turn_ += sent->bytes;
   if (backlog_before > 0 && client.connection.holds_input()) line_up_to_read(client);
 }
 
@@ -375,11 +401,12 @@ void Clients::police_backlog(Client& client, Time now) {
 }
 
 void Clients::police_total() {
-  while (group_.is_overdrawn(total_backlog_)) {
-    evict(std::ranges::max_element(clients_, {}, [](const auto& entry) {
-            return entry.second.backlog.size();
-          })->second);
-  }
+  if (!group_.is_overdrawn(total_backlog_)) return;
+  std::vector<std::pair<size_t, Client*>> behind;
+  behind.reserve(clients_.size());
+  for (auto& [id, client] : clients_) behind.emplace_back(client.backlog.size(), &client);
+  std::ranges::sort(behind);
+  for (; group_.is_overdrawn(total_backlog_); behind.pop_back()) evict(*behind.back().second);
 }
 
 // Waits for the client to close its side too, but not for long once its machine has all the output.

@@ -120,6 +120,8 @@ class Clients {
   bool read_ahead(Client& client, uint64_t most);
 
   void read_from(Client& client, Time now);
+  void serve_writers(Time now);
+  void put_off_writing(Client& client, Time now);
   void write_to(Client& client, Time now);
   void send_output(Client& client, Time now);
   void police_backlog(Client& client, Time now);
@@ -147,6 +149,7 @@ class Clients {
   std::deque<ConnectionId> unreleased_opens_;
   Replies replies_;
   uint64_t total_backlog_ = 0;
+  uint64_t written_in_turn_ = 0;
   Time next_look_for_ends_ = Time::max();    // while there is no primary
   Time awaits_standby_until_ = Time::max();  // likewise
   Bytes read_buffer_ = Bytes(kMaxEventData);

@@ -9,12 +9,16 @@ namespace {
 
 constexpr size_t kPartsPerSend = 16;
 constexpr size_t kJoinedBelow = 2 * kKiB;  // copying costs less than another part does in the kernel
+constexpr size_t kLeastSharedBytes = 256;
 
 }  // namespace
 
 void Replies::add(Chain& chain, ByteView bytes) {
   const auto index = static_cast<uint32_t>(parts_.size());
-  parts_.push_back({bytes});
+  const bool is_shared =
+      bytes.size() >= kLeastSharedBytes && index > 0 && parts_.back().bytes.data() == bytes.data();
+  if (is_shared) parts_.back().is_shared = true;
+  parts_.push_back({bytes, kNone, is_shared});
   (chain.first == kNone ? chain.first : parts_[chain.last].next) = index;
   chain.last = index;
 }
@@ -44,18 +48,36 @@ Result<Sent> Replies::send(Chain& chain, int socket) {
   for (; chain.first != kNone && left >= parts_[chain.first].bytes.size();
        chain.first = parts_[chain.first].next)
     left -= parts_[chain.first].bytes.size();
-  if (left > 0) parts_[chain.first].bytes = parts_[chain.first].bytes.subspan(left);
+  if (left > 0) {
+    parts_[chain.first].bytes = parts_[chain.first].bytes.subspan(left);
+    parts_[chain.first].is_shared = false;
+  }
   return sent;
 }
 
+size_t Replies::size(const Chain& chain) const {
+  size_t size = 0;
+  for (uint32_t at = chain.first; at != kNone; at = parts_[at].next) size += parts_[at].bytes.size();
+  return size;
+}
+
 void Replies::move_to(Chain& chain, Backlog& backlog) {
-  for (; chain.first != kNone; chain.first = parts_[chain.first].next)
-    backlog.push(parts_[chain.first].bytes);
+  for (; chain.first != kNone; chain.first = parts_[chain.first].next) {
+    const Part& part = parts_[chain.first];
+    if (!part.is_shared) {
+      backlog.push(part.bytes);
+      continue;
+    }
+    Blob& copy = copies_[part.bytes.data()];
+    if (copy.empty()) copy = Blob::copy_of(part.bytes);
+    backlog.push_shared(copy);
+  }
 }
 
 void Replies::clear() {
   kept_.clear();
   parts_.clear();
+  if (!copies_.empty()) copies_.clear();
 }
 
 }  // namespace ccr::gateway

@@ -9,6 +9,7 @@
 #include "base/wire.h"
 #include "codec/compress.h"
 #include "net/connection.h"
+#include "net/large_parts.h"
 #include "net/ramp.h"
 #include "net/socket.h"
 
@@ -189,12 +190,17 @@ Result<nlohmann::json> BlockingLink::receive_json() {
   return codec::decompress(frame.subspan(1), kMaxFrameSize, text).and_then(decode_json);
 }
 
-Result<> BlockingLink::send_large(ByteView bytes) {
+Result<> BlockingLink::send_large(ByteView bytes) { return net::send_large(*this, {&bytes, 1}); }
+
+Result<> send_large(BlockingLink& link, std::span<const ByteView> parts) {
+  uint64_t size = 0;
+  for (const ByteView part : parts) size += part.size();
   Bytes header;
-  Writer(header).fixed<uint64_t>(bytes.size());
-  CCR_TRY(send({header}));
-  for (size_t at = 0; at < bytes.size(); at += kLargeChunk) {
-    CCR_TRY(send({bytes.subspan(at, std::min(kLargeChunk, bytes.size() - at))}));
+  Writer(header).fixed(size);
+  CCR_TRY(link.send({header}));
+  for (const ByteView part : parts) {
+    for (size_t at = 0; at < part.size(); at += kLargeChunk)
+      CCR_TRY(link.send({part.subspan(at, std::min(kLargeChunk, part.size() - at))}));
   }
   return {};
 }

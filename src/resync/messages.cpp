@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "base/hash.h"
+#include "base/heap.h"
 #include "image/quick_block.h"
+#include "net/large_parts.h"
 
 namespace ccr::resync {
 namespace {
@@ -77,16 +79,16 @@ void report_failure(net::BlockingLink& link, const Error& error) {
 }
 
 Result<> send_seed(net::BlockingLink& link, const protocol::Checkpoint& checkpoint, BlockNumber block_count) {
-  Bytes saved;
+  Rope saved;
   CCR_TRY(checkpoint.save(saved));
-  CCR_TRY(send(link, {.kind = Kind::kSeed, .value = checksum(saved), .count = block_count}));
-  return link.send_large(saved);
+  CCR_TRY(send(link, {.kind = Kind::kSeed, .value = saved.checksum(), .count = block_count}));
+  return net::send_large(link, saved.parts());
 }
 
 Result<protocol::Checkpoint> receive_checkpoint(net::BlockingLink& link, const Message& seed) {
   const Bytes saved = CCR_TRY(link.receive_large(kMaxCheckpointSize));
   if (checksum(saved) != seed.value) return fail("the checkpoint fails its checksum");
-  return protocol::Checkpoint::load(saved);
+  return protocol::Checkpoint::load(saved, forget_pages);
 }
 
 bool knows_lineages(const net::BlockingLink& link) { return link.version() >= kFirstLinkWithLineages; }

@@ -1,7 +1,9 @@
 #include "resync/restore.h"
 
 #include "base/hash.h"
+#include "base/heap.h"
 #include "image/threads.h"
+#include "net/large_parts.h"
 #include "resync/messages.h"
 
 namespace ccr::resync {
@@ -23,9 +25,9 @@ void count_in(Tally& tally, const Message& blocks) {
   tally.sum += checksum(blocks.body, blocks.first);
 }
 
-Result<Bytes> encode_head(const image::StoredHead& head) {
-  Bytes encoded;
-  Writer writer(encoded);
+Result<Rope> encode_head(const image::StoredHead& head) {
+  Rope encoded;
+  Writer writer(encoded.tail());
   writer.varint(head.last);
   writer.varint(head.exact_from);
   writer.varint(head.blocks_as_of.size());
@@ -51,7 +53,7 @@ Result<image::StoredHead> receive_head(net::BlockingLink& link, const Message& m
     const uint64_t first = reader.varint();
     head.blocks_as_of[first] = reader.varint();
   }
-  head.checkpoint = CCR_TRY(protocol::Checkpoint::load(reader.rest()));
+  head.checkpoint = CCR_TRY(protocol::Checkpoint::load(reader.rest(), forget_pages));
   return head;
 }
 
@@ -140,9 +142,9 @@ Result<> RestoreSender::show_progress() {
 Result<> RestoreSender::begin(const image::StoredHead& head) {
   const std::lock_guard lock(mutex_);
   if (head.last == head.checkpoint.position.index) return send_seed(link_, head.checkpoint, 0);
-  const Bytes encoded = CCR_TRY(encode_head(head));
-  CCR_TRY(send(link_, {.kind = Kind::kLog, .value = checksum(encoded)}));
-  return link_.send_large(encoded);
+  const Rope encoded = CCR_TRY(encode_head(head));
+  CCR_TRY(send(link_, {.kind = Kind::kLog, .value = encoded.checksum()}));
+  return net::send_large(link_, encoded.parts());
 }
 
 Result<> RestoreSender::put(BlockNumber block, ByteView encoded) {

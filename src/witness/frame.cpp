@@ -1,5 +1,6 @@
 #include "witness/frame.h"
 
+#include "base/file_parts.h"
 #include "base/hash.h"
 #include "base/wire.h"
 
@@ -14,6 +15,12 @@ struct Header {
 };
 static_assert(sizeof(Header) == kFrameHeaderSize);
 
+Result<Header> header_of(const FrameType& type, uint64_t payload_size, uint64_t checksum) {
+  const uint64_t size = kFrameHeaderSize + payload_size;
+  if (size > type.max_size) return fail("a frame of {} bytes is over the limit of {}", size, type.max_size);
+  return Header{type.magic, type.version, size, checksum};
+}
+
 }  // namespace
 
 uint64_t place_of(std::initializer_list<uint64_t> coordinates) {
@@ -24,11 +31,8 @@ uint64_t place_of(std::initializer_list<uint64_t> coordinates) {
 void begin_frame(Bytes& frame) { frame.assign(kFrameHeaderSize, 0); }
 
 Result<> seal_frame(const FrameType& type, uint64_t place, std::span<uint8_t> frame) {
-  if (frame.size() > type.max_size) {
-    return fail("a frame of {} bytes is over the limit of {}", frame.size(), type.max_size);
-  }
-  const Header header{type.magic, type.version, frame.size(),
-                      checksum(frame.subspan(kFrameHeaderSize), place)};
+  const ByteView payload = frame.subspan(kFrameHeaderSize);
+  const Header header = CCR_TRY(header_of(type, payload.size(), checksum(payload, place)));
   std::memcpy(frame.data(), &header, sizeof header);
   return {};
 }
@@ -55,21 +59,27 @@ Result<ByteView> open_frame(const FrameType& type, uint64_t place, ByteView byte
 }
 
 Result<> write_frame_file(const Path& path, const FrameType& type, uint64_t place, ByteView payload) {
-  Bytes frame;
-  begin_frame(frame);
-  append(frame, payload);
-  CCR_TRY(seal_frame(type, place, frame));
-  return replace_file(path, frame);
+  return write_frame_file(path, type, place, Rope(Bytes(payload.begin(), payload.end())));
+}
+
+Result<> write_frame_file(const Path& path, const FrameType& type, uint64_t place, const Rope& payload) {
+  Bytes header;
+  Writer(header).fixed(CCR_TRY(header_of(type, payload.size(), payload.checksum(place))));
+  std::vector<ByteView> parts = payload.parts();
+  parts.insert(parts.begin(), header);
+  return replace_file_by_parts(path, parts);
 }
 
 Result<Bytes> read_frame_file(const Path& path, const FrameType& type, uint64_t place) {
-  const Bytes frame = CCR_TRY(read_file(path, type.max_size));
+  Bytes frame = CCR_TRY(read_file(path, type.max_size));
   const Result<ByteView> payload = open_frame(type, place, frame);
   if (!payload) {
     const Error& error = payload.error();
     return tl::unexpected(Error{fmt::format("cannot use {}: {}", path.string(), error.message), error.code});
   }
-  return Bytes(payload->begin(), payload->end());
+  frame.resize(kFrameHeaderSize + payload->size());
+  frame.erase(frame.begin(), frame.begin() + kFrameHeaderSize);
+  return frame;
 }
 
 }  // namespace ccr::witness

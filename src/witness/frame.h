@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/file.h"
+#include "base/rope.h"
 
 namespace ccr::witness {
 
@@ -45,6 +46,7 @@ Result<ByteView> open_frame(const FrameType& type, uint64_t place, ByteView byte
 
 // A file that is one frame, and is replaced whole.
 Result<> write_frame_file(const Path& path, const FrameType& type, uint64_t place, ByteView payload);
+Result<> write_frame_file(const Path& path, const FrameType& type, uint64_t place, const Rope& payload);
 Result<Bytes> read_frame_file(const Path& path, const FrameType& type, uint64_t place);
 
 }  // namespace ccr::witness

@@ -1,5 +1,6 @@
 #include "witness/manifest.h"
 
+#include "base/heap.h"
 #include "base/json.h"
 
 #include "witness/frame.h"
@@ -33,9 +34,9 @@ uint64_t Manifest::stored_bytes() const {
   return total;
 }
 
-Bytes Manifest::encode() const {
-  Bytes encoded;
-  Writer writer(encoded);
+Rope Manifest::encode() const {
+  Rope encoded;
+  Writer writer(encoded.tail());
   writer.sized(as_bytes(nlohmann::json{{"member", member}, {"spec", spec}}.dump()));
   writer.varint(log_start.segment);
   writer.varint(log_start.serial);
@@ -50,11 +51,11 @@ Bytes Manifest::encode() const {
     writer.varint(first);
     writer.varint(index);
   }
-  writer.raw(checkpoint.save());
+  CCR_CHECK(checkpoint.save(encoded));
   return encoded;
 }
 
-Result<Manifest> Manifest::decode(ByteView encoded) {
+Result<Manifest> Manifest::decode(ByteView encoded, const protocol::tcp::OnCopied& on_copied) {
   Reader reader(encoded);
   Manifest manifest;
   CCR_TRY(decode_identity(reader.sized(), manifest));
@@ -72,7 +73,7 @@ Result<Manifest> Manifest::decode(ByteView encoded) {
     manifest.filled_as_of[first] = reader.varint();
   }
   if (!reader.ok()) return fail("the manifest is malformed");
-  manifest.checkpoint = CCR_TRY(protocol::Checkpoint::load(reader.rest()));
+  manifest.checkpoint = CCR_TRY(protocol::Checkpoint::load(reader.rest(), on_copied));
   return manifest;
 }
 
@@ -81,7 +82,7 @@ Result<Manifest> Manifest::load(const Folder& folder) {
   if (!encoded && encoded.error().code == ENOENT) {
     return fail("{} has no manifest: its fill did not finish", folder.path.string());
   }
-  return encoded.and_then(decode);
+  return encoded.and_then([](const Bytes& own) { return decode(own, forget_pages); });
 }
 
 Result<> ManifestFile::save(const Manifest& manifest) {

@@ -37,8 +37,8 @@ struct Manifest {
   protocol::Index earliest_snapshot() const { return std::max(checkpoint.position.index, exact_from); }
   uint64_t stored_bytes() const;
 
-  Bytes encode() const;
-  static Result<Manifest> decode(ByteView encoded);
+  Rope encode() const;
+  static Result<Manifest> decode(ByteView encoded, const protocol::tcp::OnCopied& on_copied = {});
   static Result<Manifest> load(const Folder& folder);
 };
 

@@ -32,6 +32,20 @@ TEST(MemoryBudget, ALargeProgramKeepsOutNewImagesButNoRestore) {
   EXPECT_EQ(budget.used(), 0);
 }
 
+TEST(MemoryBudget, ClientsOutputGetsWhatImagesAndOtherWorkloadsLeave) {
+  MemoryBudget budget(1008 * kMiB, false);
+  EXPECT_EQ(budget.room_for_output(1), 200 * kMiB);
+  {
+    const MemoryBudget::Booking output = budget.book_output(1, 300 * kMiB);
+    EXPECT_EQ(budget.room_for_output(1), 200 * kMiB);
+    EXPECT_EQ(budget.room_for_output(2), 150 * kMiB);
+    const auto image = budget.create_image(spec_of(1008 * kMiB)).value();
+    EXPECT_EQ(budget.room_for_output(1), 32 * kMiB);
+    EXPECT_EQ(budget.room_for_output(2), 8 * kMiB);
+  }
+  EXPECT_GE(budget.room_for_output(2), 32 * kMiB);
+}
+
 TEST(MemoryBudget, RestoresShareWhatIsFree) {
   MemoryBudget budget(256 * kMiB, false);
   const auto image = budget.create_image(spec_of(128 * kMiB)).value();

@@ -20,8 +20,7 @@ void fuzz_table(ByteView changes) {
   std::ignore = tcp::Table::load(changes);
   tcp::Table table;
   if (!table.apply(changes)) return;
-  Bytes saved;
-  table.save(saved);
+  const Bytes saved = table.save().joined();
   CCR_CHECK(tcp::Table::load(saved).value().held_bytes() == table.held_bytes());
 }
 

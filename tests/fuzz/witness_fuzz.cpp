@@ -45,7 +45,7 @@ Result<> fuzz(ByteView input) {
   std::ignore = open_frame(kBatchFrame, 0, input);
   std::ignore = Batch::decode(input);
   if (const Result<Manifest> manifest = Manifest::decode(input))
-    CCR_CHECK(Manifest::decode(manifest->encode()));
+    CCR_CHECK(Manifest::decode(manifest->encode().joined()));
 
   const Folder folder{fmt::format("/dev/shm/ccr-witness-fuzz-{:x}", random_id()), 1};
   CCR_TRY(make_private_directory(folder.path));

@@ -164,14 +164,18 @@ def die_silently(lab, host):
     unplug(host), lab.kill(host)
 
 
-def fall_behind(clients, mib, ip=SERVICE, reads=False):
+def fall_behind(clients, mib, ip=SERVICE, reads=False, may_be_reset=False):
     """Each of that many clients of ccr-kv asks for `mib` MiB over some seconds, and reads it only if `reads`.
     Keep the result."""
     assert Kv(ip=ip)("SET", "big", os.urandom(1 << 20)) == b"+OK"
     clients = [Kv(ip=ip) for _ in range(clients)]
     for _ in range(mib):
         for client in clients:
-            (client if reads else client.send)("GET", "big")
+            try:
+                (client if reads else client.send)("GET", "big")
+            except ConnectionError:
+                if reads or not may_be_reset:
+                    raise
         time.sleep(0.1)
     return clients
 

@@ -43,7 +43,7 @@ TEST(Streams, OutputThatChangesInMemoryIsNeitherSentNorSaved) {
     flip(held, held.size() - 1);
     EXPECT_FALSE(streams->check());
     EXPECT_FALSE(output.read_at(0));
-    Bytes saved;
+    Rope saved;
     EXPECT_FALSE(streams->save(saved));
   }
 }
@@ -64,13 +64,13 @@ TEST(Streams, AConnectionsBytesAreCheckedWhereverTheyAreCut) {
     streams.apply({.gateway = 5, .slot = 1, .connections = Blob(changes.finish())});
     ASSERT_TRUE(streams.check());
     const tcp::ConnectionRecord& record = streams.live().at(5).connections.records().at(1);
-    const ByteView held = (round % 2 == 0 ? record.input : record.output).view();
-    if (held.empty()) continue;
-    const size_t place = random() % held.size();
-    flip(held, place);
-    Bytes saved;
+    const tcp::PieceRun& run = round % 2 == 0 ? record.input : record.output;
+    if (run.empty()) continue;
+    const ByteView held = run.front(run.begin() + random() % run.size());
+    flip(held, 0);
+    Rope saved;
     ASSERT_FALSE(streams.check() || streams.save(saved));
-    flip(held, place);
+    flip(held, 0);
   }
 }
 

@@ -12,6 +12,7 @@ struct QuietSocket final : tcp::Socket {
   struct Arrivals {
     size_t bytes = 0;
     bool has_fin = false;
+    size_t room = SIZE_MAX;  // for output
   };
   QuietSocket(tcp::Gate& gate, Arrivals& arrived) : shared(gate), arrivals(arrived) {}
   tcp::Gate& gate() override { return shared; }
@@ -22,7 +23,11 @@ struct QuietSocket final : tcp::Socket {
     arrivals.bytes -= count;
     return {count};
   }
-  Transfer write(ByteView bytes) override { return {bytes.size()}; }
+  Transfer write(ByteView bytes) override {
+    const size_t count = std::min(arrivals.room, bytes.size());
+    arrivals.room -= count;
+    return {count, count == 0 ? EAGAIN : 0};
+  }
   uint64_t count_unacknowledged() override { return 0; }
 
   tcp::Gate& shared;
@@ -50,7 +55,8 @@ struct Successor : testing::Test, tcp::Kernel, AddressEnvironment {
     for (uint16_t id = 1; id <= clients; ++id) {
       writer.add({.id = id,
                   .acknowledged = output,
-                  .marked = output,
+                  .marked = output + stored.size(),
+                  .stored = stored,
                   .status = tcp::Status{.phase = tcp::Phase::kOpen, .was_open = true},
                   .input_note = told,
                   .handshake = tcp::Handshake{{tcp::Ip::parse("10.0.0.1").value(), id, 9000}}});
@@ -87,6 +93,39 @@ struct Successor : testing::Test, tcp::Kernel, AddressEnvironment {
     service->on_socket_ready(id, true, true, has_fin, false, now);
   }
 
+  // In as many turns as that takes.
+  int deliver(ByteView output) {
+    int turns = 0;
+    for (; !output.empty(); ++turns) {
+      stream->release(epoch, now);
+      output = output.subspan(stream->deliver(output));
+      stream->pause_release();
+    }
+    return turns;
+  }
+  Bytes broadcast(size_t bytes, ConnectionId clients) {
+    const Bytes block(40'000);
+    Bytes buffer(kMaxEventData), output;
+    for (size_t sent = 0; sent < bytes; sent += block.size()) {
+      MulticastWriter writer(buffer.data(), block);
+      for (ConnectionId id = 1; id <= clients; ++id) writer.add(id);
+      append_event(output, {EventKind::kMulticast, 0, writer.take()});
+    }
+    return output;
+  }
+  void answer_probes(size_t room) {
+    for (auto& [id, arrived] : arrivals) {
+      answer_probe(id, 0);
+      bring(id, 0, false);
+      arrived.room = room;
+    }
+  }
+  uint64_t count_taken() {
+    uint64_t taken = 0;
+    for (const auto& [id, gate] : gates) taken += service->find(id)->taken();
+    return taken;
+  }
+
   // The guest takes and answers all its input at once.
   std::vector<std::pair<ConnectionId, EventKind>> run_guest_for(Duration duration) {
     std::vector<std::pair<ConnectionId, EventKind>> heard;
@@ -100,7 +139,7 @@ struct Successor : testing::Test, tcp::Kernel, AddressEnvironment {
           heard.emplace_back(event->connection, event->kind);
           Bytes reply;
           append_event(reply, {EventKind::kData, event->connection, as_bytes("!")});
-          stream->deliver(reply);
+          deliver(reply);
         }
       }
       stream->on_consumed(input.end());
@@ -115,6 +154,7 @@ struct Successor : testing::Test, tcp::Kernel, AddressEnvironment {
   Time now{1h};
   uint16_t port = 9000;
   std::vector<uint64_t> requests;  // the sizes of those that the first has had committed
+  Bytes stored;                    // for each
   StreamKind streams = StreamKind::kPaced;
   uint64_t told = 1;  // the guest knows that they are open
   std::vector<uint32_t> unreachable;
@@ -125,6 +165,67 @@ struct Successor : testing::Test, tcp::Kernel, AddressEnvironment {
   std::optional<AddressStream> stream;
   std::optional<tcp::Service> service;
 };
+
+TEST_F(Successor, CountsAStallOnlyOnceItHasOfferedOutput) {
+  streams = StreamKind::kPlain;
+  record.spec.client_buffer_bytes = 100'000;
+  stored.resize(500'000);
+  inherit(0, false);
+  run_for(1s);
+  answer_probes(1000);
+  run_for(200ms);
+  EXPECT_EQ(stream->count_disconnected(), 0);
+  run_for(500ms);
+  EXPECT_EQ(stream->count_disconnected(), 1);
+}
+
+TEST_F(Successor, SendsNoStoredByteThatHasChanged) {
+  stored.resize(500'000);
+  inherit(0, false);
+  ++const_cast<uint8_t&>(inherited.connections.records().at(1).output.front(300'000)[0]);
+  answer_probes(kMiB);
+  run_for(20ms);
+  EXPECT_GT(kMiB - arrivals[1].room, 0);
+  EXPECT_LE(kMiB - arrivals[1].room, 300'000);
+  EXPECT_EQ(service->find(1)->phase(), tcp::Phase::kReset);
+}
+
+TEST_F(Successor, SendsABroadcastInTurnsAndKeepsItOnce) {
+  record.spec.client_buffer_bytes = 64 * kMiB;
+  inherit(0, false, 200);
+  service->set_most_stored_bytes(16 * kMiB);
+  answer_probes(SIZE_MAX);
+  EXPECT_GT(deliver(broadcast(8'000'000, 200)), 1);
+  service->tick(now);
+  EXPECT_LT(count_taken(), 8 * kMiB);
+  for (int turn = 0; turn < 10'000 && service->tick(now) == now;) ++turn;
+  EXPECT_EQ(count_taken(), 200 * 8'000'000ULL);
+  EXPECT_EQ(service->counters().evicted, 0);
+}
+
+TEST_F(Successor, LeavesABroadcastInItsStreamForAWhileIfTheRecordsAreFull) {
+  record.spec.client_buffer_bytes = 64 * kMiB;
+  inherit(0, false, 20);
+  service->set_most_stored_bytes(2 * kMiB);
+  answer_probes(0);
+  const Bytes output = broadcast(1'000'000, 20);
+  deliver(output);
+  std::optional<uint64_t> confirmed;
+  const auto commit_for = [&](Duration duration) {
+    for (const Time end = now + duration; now < end; run_for(10ms)) {
+      const tcp::Changes changes = stream->end_epoch(++epoch);
+      if (changes.mark) confirmed = changes.mark;
+      ASSERT_TRUE(inherited.connections.apply(changes.bytes));
+      ASSERT_LE(inherited.connections.held_bytes(), 2 * kMiB);
+      stream->release(epoch, now);
+    }
+  };
+  commit_for(5s);
+  EXPECT_EQ(service->counters().evicted, 0);
+  commit_for(10s);
+  EXPECT_EQ(service->counters().evicted, 18);
+  EXPECT_EQ(confirmed, output.size());
+}
 
 TEST_F(Successor, GivesTheCreditThatTheGuestHasNotConsumed) {
   inherit(kOutputWindowOfClient, false);

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "base/time.h"
+#include "protocol/tcp/byte_run.h"
 #include "protocol/tcp/kernel.h"
 
 namespace ccr::protocol::tcp {

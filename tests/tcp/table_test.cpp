@@ -17,11 +17,7 @@ Bytes encode(std::initializer_list<Change> changes) {
   return writer.finish();
 }
 
-Bytes saved(const Table& table) {
-  Bytes bytes;
-  table.save(bytes);
-  return bytes;
-}
+Bytes saved(const Table& table) { return table.save().joined(); }
 
 Bytes sample(const std::string& name) {
   std::ifstream file(CCR_SAMPLES "/connections-v1/" + name, std::ios::binary);
@@ -56,14 +52,14 @@ void expect_both_applied(const Table& table) {
   EXPECT_EQ(client.handshake, kHandshake);
   EXPECT_EQ(client.status, kOpen);
   EXPECT_EQ(client.input.begin(), 12);
-  EXPECT_EQ(as_text(client.input.view()), "rked!");
+  EXPECT_EQ(as_text(client.input.front(client.input.begin())), "rked!");
   EXPECT_EQ(client.input_note, 3);
   const ConnectionRecord& dial = table.records().at(kOutboundBit | 4);
   EXPECT_EQ(dial.handshake, kDial);
   EXPECT_EQ(dial.status, (Status{Phase::kReset, Ending::kClosed, true, true, ETIMEDOUT}));
   EXPECT_EQ(dial.destination, "venue:443");
   EXPECT_EQ(dial.output.begin(), 1000);
-  EXPECT_EQ(as_text(dial.output.view()), "slow");
+  EXPECT_EQ(as_text(dial.output.front(1000)), "slow");
   EXPECT_EQ(dial.resumes_at, 1004);
   EXPECT_EQ(dial.output_note, 300);
   EXPECT_EQ(table.next_id(), 3);

@@ -115,7 +115,7 @@ class Primary {
 
  private:
   void append(const GuestChunk& chunk, const std::vector<StreamUpdate>& updates);
-  void tick_streams(Time now);
+  Time tick_streams(Time now);
   void commit_connections(Time now);
   void take_over_from(const Predecessor& predecessor, HostSearch& search);
   void on_hello(GatewayId id, const Hello& hello, Time now);

@@ -80,7 +80,7 @@ Time AddressStream::serve(Time now) {
     awaiting_answer_.clear();
   }
   serve_line();
-  if (now >= next_sweep_ || group_.is_overdrawn(total_unsent_)) sweep();
+  if (now >= next_sweep_) sweep();
   if (stage_ == Stage::kProbing) probe();
   if (stage_ != Stage::kProbing && stage_ != Stage::kServing) tell_ends();
   if (has_work()) return now;
@@ -119,12 +119,19 @@ void AddressStream::serve(Client& client) {
   }
   if (!std::exchange(client.is_announced, true)) announce(client);
   follow_output(client);
-  if (connection.is_too_slow(client.unsent, now_))
+  if (is_too_slow(client))
     return disconnect(client, fmt::format("which left {} bytes unread", client.unsent));
   read(client);
   if (connection.holds_input() || !socket.is_at_end()) return;
   connection.end_input();
-  if (is_over(socket.phase())) remove(client);
+  if (!is_over(socket.phase())) return;
+  if (const int error = socket.error(); error == ENOBUFS || error == EBADMSG) {
+    environment_.warn(
+        fmt::format("disconnected a client at {}, {}", socket.tuple().peer.text(socket.tuple().peer_port),
+                    error == ENOBUFS ? "which held the most output when the hosts had no room for more"
+                                     : "whose output has changed in memory"));
+  }
+  remove(client);
 }
 
 // The guest would take it for a client of its first port.
@@ -151,6 +158,13 @@ void AddressStream::follow_output(Client& client) {
   if (socket.phase() == tcp::Phase::kReset)
     connection.fail_output(socket.has_input_ended() ? EPIPE : ECONNRESET);
   if (unsent == 0 && connection.guest() == Connection::Guest::kShut) connection.end_output();
+}
+
+// Its time runs only while its socket is full. A successor's takes nothing until the peer has answered.
+bool AddressStream::is_too_slow(Client& client) {
+  if (client.unsent > group_.buffer_limit() && !client.socket.waits_for_peer())
+    client.connection.on_all_taken(now_);
+  return client.connection.is_too_slow(client.unsent, now_);
 }
 
 size_t AddressStream::next_turn(Client& client) {
@@ -189,18 +203,13 @@ void AddressStream::sweep() {
     Client& client = (next++)->second;
     if (!client.is_announced) continue;
     follow_output(client);
-    if (client.connection.is_too_slow(client.unsent, now_)) {
+    if (is_too_slow(client)) {
       disconnect(client, fmt::format("which left {} bytes unread", client.unsent));
     } else if (looks_for_dead && environment_.is_dead(client.socket)) {
       disconnect(client, "whose machine has stopped answering");
     } else if (client.connection.holds_input()) {
       line_up(client);
     }
-  }
-  while (group_.is_overdrawn(total_unsent_)) {
-    Client& worst =
-        std::ranges::max_element(clients_, {}, [](const auto& one) { return one.second.unsent; })->second;
-    disconnect(worst, fmt::format("which left {} bytes unread", worst.unsent));
   }
 }
 

@@ -66,10 +66,13 @@ class AddressStream final : public InputStream, public tcp::Listener {
   tcp::Changes end_epoch(Index index) { return service_->take_changes(index, now_); }
   bool knows(ConnectionId id) const { return service_->find(id) != nullptr; }  // the guest may hear of it
   uint64_t output_end() const { return output_end_; }
-  // A release is these three: its entry, each piece of its output, and how much input that answers.
+  // A release is these three: its entry, each piece of its output, and how much input that answers. It may
+  // take many turns, each of which ends in one of the last two calls.
   void release(Index index, Time now);
-  void deliver(ByteView output);
+  size_t deliver(ByteView output);  // returns how much it has taken, which is less once the turn is over
+  bool is_turn_over() const;
   void end_release(uint64_t input);
+  void pause_release();
 
   void push(const Event& event) override;
   const Record& record() const override { return record_; }
@@ -104,9 +107,15 @@ class AddressStream final : public InputStream, public tcp::Listener {
     uint32_t amount;  // of bytes or credit
   };
 
+  struct Multicast {
+    Blob payload;
+    size_t receivers;
+  };
+
   // address_stream_guest.cpp
   void inherit(tcp::Connection& socket);
-  void deliver(const Event& event);
+  void deliver(const Event& event, const Multicast* multicast = nullptr);
+  void deliver_to_many(ByteView data);
   void dial(ConnectionId id, std::string_view destination);
   void close(tcp::Connection& socket);
   void begin();
@@ -127,6 +136,7 @@ class AddressStream final : public InputStream, public tcp::Listener {
   bool has_lost_its_port(const tcp::Connection& socket) const;
   void announce(Client& client);
   void follow_output(Client& client);
+  bool is_too_slow(Client& client);
   size_t next_turn(Client& client);
   void read(Client& client);
   void sweep();
@@ -166,6 +176,7 @@ class AddressStream final : public InputStream, public tcp::Listener {
 
   Index released_ = 0;
   uint64_t output_end_;
+  uint64_t turn_cost_ = 0;          // of what was delivered since the last release(), in bytes copied
   const uint64_t inherited_bytes_;  // of output
   uint64_t total_unsent_ = 0;
   uint64_t disconnected_ = 0;

@@ -57,7 +57,8 @@ class Gateways {
   const AddressStream* address() const { return address_; }
   // For the updates that end an epoch, and are about to become that entry, or a few from there on.
   void add_connection_changes(Index next, std::vector<StreamUpdate>& updates);
-  Result<> tick_address(bool may_release, Time now);  // in place of tick. Fails if it cannot read its output
+  // In place of tick. Returns whether it has more to deliver at once. Fails if it cannot read its output.
+  Result<bool> tick_address(bool may_release, Time now);
 
   // R10: the input that was resent after a crash goes in one event an epoch.
   bool careful() const;

@@ -53,18 +53,24 @@ void Gateways::add_connection_changes(Index next, std::vector<StreamUpdate>& upd
   update->connections = Blob(std::move(changes.bytes));
 }
 
-Result<> Gateways::tick_address(bool may_release, Time now) {
+Result<bool> Gateways::tick_address(bool may_release, Time now) {
   Gateway& gateway = gateways_.at(address_id_);
   gateway.heard = now;
-  if (!may_release || address_ == nullptr) return {};
+  if (!may_release || address_ == nullptr) return false;
   address_->release(released_epoch_, now);
+  if (gateway.output_sent >= gateway.being_sent.output) gateway.being_sent = gateway.released;
   while (gateway.output_sent < gateway.released.output) {
+    if (address_->is_turn_over()) break;
     const Blob events = CCR_TRY(streams_.live().at(address_id_).output.read_at(gateway.output_sent));
-    gateway.output_sent += events.size();
-    address_->deliver(events.view());
+    gateway.output_sent += address_->deliver(events.view());
   }
-  address_->end_release(gateway.released.input);
-  return {};
+  if (gateway.output_sent >= gateway.released.output) gateway.being_sent = gateway.released;
+  if (gateway.output_sent >= gateway.being_sent.output) {
+    address_->end_release(gateway.being_sent.input);
+  } else {
+    address_->pause_release();
+  }
+  return gateway.output_sent < gateway.released.output;
 }
 
 }  // namespace ccr::protocol

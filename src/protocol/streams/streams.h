@@ -95,9 +95,9 @@ class Streams {
   // after so much of that.
   Result<> check(uint64_t most_output_bytes = UINT64_MAX) const;
 
-  Result<> save(Bytes& to) const;  // fails if output cannot be read back
-  Bytes save() const;              // after decode_output, where none is spilled
-  static Result<Streams> load(ByteView saved);
+  Result<> save(Rope& to) const;  // fails if output cannot be read back
+  Bytes save() const;             // after decode_output, where none is spilled
+  static Result<Streams> load(ByteView saved, const tcp::OnCopied& on_copied = {});
 
   const std::map<GatewayId, Stream>& live() const { return live_; }
   bool is_retired(GatewayId gateway) const { return retired_.contains(gateway); }
@@ -115,8 +115,8 @@ class Streams {
   Result<> apply_heads(const Entry& entry);
   Result<> advance(const StreamUpdate& update, Kept output);
   Result<> change_connections(Stream& stream, const StreamUpdate& update);
-  void save_connections(Writer& writer) const;
-  Result<> load_connections(Reader& reader);
+  Result<> save_connections(Rope& to) const;
+  Result<> load_connections(Reader& reader, const tcp::OnCopied& on_copied);
 
   std::deque<Undecoded> undecoded_;
   uint64_t undecoded_entry_bytes_ = 0;
@@ -132,9 +132,9 @@ struct Checkpoint {
   Position position;
   Streams streams;
 
-  Result<> save(Bytes& to) const;  // as for Streams
+  Result<> save(Rope& to) const;  // as for Streams
   Bytes save() const;
-  static Result<Checkpoint> load(ByteView saved);
+  static Result<Checkpoint> load(ByteView saved, const tcp::OnCopied& on_copied = {});
 };
 
 }  // namespace ccr::protocol

@@ -5,6 +5,7 @@
 
 #include "base/time.h"
 #include "protocol/tcp/budget.h"
+#include "protocol/tcp/byte_run.h"
 #include "protocol/tcp/kernel.h"
 #include "protocol/tcp/urgent_bytes.h"
 
@@ -21,7 +22,7 @@ struct Counters {
   uint64_t refused = 0;     // SYNs, for lack of room
   uint64_t challenged = 0;  // SYNs, in a flood
   uint64_t rollbacks = 0;   // peers that had more than the checkpoint
-  uint64_t evicted = 0;     // peers, since too much output was stored
+  uint64_t evicted = 0;     // peers, since too much output was held
   uint64_t late_acks = 0;
   uint64_t parked_bytes = 0;
   uint64_t stored_bytes = 0;
@@ -46,6 +47,7 @@ struct Commons {
     kToMark,    // its output has changed since the last mark
     kToOpen,    // its window, as the budget allows
     kToFlush,
+    kToDrain,  // it has much to send, and waits for its turn
     kToWatch,  // it has a timer
     kToTell,   // the application
     kLines,
@@ -63,9 +65,11 @@ struct Commons {
   Time behind_at{};  // as in Service::put_off_parking
   std::array<std::vector<Connection*>, kLines> lines{};
   uint64_t output_calls = 0;
-  uint64_t written_bytes = 0;  // ever
+  uint64_t written_bytes = 0;  // ever. A multicast counts once
   uint64_t parked_bytes = 0;   // now
   uint64_t stored_bytes = 0;
+  uint64_t output_weight = 0;  // the memory that all connections' output takes
+  int64_t sendable_bytes = 0;  // of backlogs, in this tick
   uint64_t standing_bytes = kStandingBytes;
   Budget budget{};
   bool is_gathering = false;  // as in Service::set_gathering
@@ -74,6 +78,7 @@ struct Commons {
   Counters counters{};
   std::vector<RollbackSign> signs{};
   Bytes read_buffer = Bytes(kMaxEventData);
+  Bytes write_buffer{};
 };
 
 class Connection {
@@ -109,13 +114,16 @@ class Connection {
   // Output, which must be released. These calls are committed with the mark that follows them, and a
   // successor repeats those after the last mark. Once the connection is over, bytes are dropped.
 
-  void write(ByteView bytes);  // it takes them all. They leave at Service::tick
-  void shut_down();            // a FIN follows the bytes
-  void close();                // likewise. Input is dropped from now on, and the application is done
+  void write(ByteView bytes);                              // it takes them all. They leave at Service::tick
+  void write_shared(const Blob& bytes, size_t receivers);  // likewise, with no copy. At most 64 KiB
+  void shut_down();                                        // a FIN follows the bytes
+  void close();  // likewise. Input is dropped from now on, and the application is done
   void set_output_note(uint64_t note);
   uint64_t output_note() const { return output_note_; }
   uint64_t taken() const { return sent_; }  // by the socket. A successor's count may start lower
   uint64_t unsent() const { return output_.end() - sent_; }
+  // And not for this side to offer it output.
+  bool waits_for_peer() const { return is_socket_full_ && (lines_ & 1 << Commons::kToDrain) == 0; }
 
   // It goes into the next commit, and the peer is reset after its release. It also fails a dial.
   void abort(int error);  // close() must still follow
@@ -169,7 +177,12 @@ class Connection {
   bool fill();
   void fail(int error);
   void drop_input();
+  size_t begin_write(size_t size);
+  void end_write(uint64_t weight);
+  void drop_output_before(uint64_t offset);
   void flush();
+  void drain(uint64_t most_bytes);
+  int send_output(uint64_t most_bytes);
   void learn_acknowledged(bool asks_kernel);
   Time follow_input();
   Time follow_output();
@@ -276,9 +289,12 @@ class Connection {
   uint32_t held_ack_ = 0;
   bool holds_ack_ = false;
 
-  ByteRun output_;        // from what the peer is known to have
+  PieceRun output_;       // from what the peer is known to have
   uint64_t written_ = 0;  // by the application. A successor's may lag the output that it has inherited
   uint64_t sent_ = 0;
+  uint64_t checked_ = 0;  // inherited output is known to be sound up to here
+  uint64_t inherited_end_ = 0;
+  uint64_t weighed_ = 0;  // its part of Commons::output_weight
   uint64_t output_note_ = 0;
   bool is_socket_full_ = false;
   Marked marked_;

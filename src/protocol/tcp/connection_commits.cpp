@@ -53,7 +53,7 @@ void Connection::store(Change& change) {
   store_until_ = std::max(store_until_, stored_from);
   CCR_CHECK(acknowledged >= recorded_.acknowledged && marked_.end <= store_until_);
   if (stored_from < store_until_) {
-    change.stored = output_.view(stored_from, store_until_);
+    change.stored = output_.view(stored_from, store_until_, commons_.write_buffer);
     commons_.counters.stored_bytes += change.stored.size();
     watch_at(commons_.now);
   }

@@ -55,7 +55,7 @@ class Service {
 
   void set_ports(std::vector<uint16_t> ports) { ports_ = std::move(ports); }  // none at first
   void set_most_connections(size_t most) { most_connections_ = std::min(most, kMaxConnections); }
-  // Of all slow peers' output. Beyond it, the one that holds the most is reset.
+  // The records store no more. A quarter more may be in memory. Then those that hold the most are reset.
   void set_most_stored_bytes(uint64_t most) { most_stored_bytes_ = most; }
   void set_standing_bytes(uint64_t bytes) { commons_.standing_bytes = bytes; }
   Connection* find(ConnectionId id);  // nothing once it is closed, unless it is still to be resolved
@@ -64,7 +64,7 @@ class Service {
   Connection& dial(ConnectionId id, std::string_view destination);
   void resolve(Connection& connection, const Ip& ip, uint16_t port);  // ignored unless it is in kResolving
   // After each batch of output calls: where they end in the application's log of output.
-  void mark_output(uint64_t position) { marks_.mark(position); }
+  void mark_output(uint64_t position) { marks_.mark(position, unconfirmed_bytes_); }
 
   // Even if the guest has no epoch to close. Its release must also bring a new lease.
   // tick does not return the time of one that is already wanted.
@@ -98,6 +98,7 @@ class Service {
   size_t count_live() const { return commons_.live; }  // each has a socket, or soon will
   size_t count_open() const { return commons_.live - commons_.half_open; }
   uint64_t held_bytes() const { return commons_.parked_bytes + commons_.stored_bytes; }  // in the records
+  uint64_t output_weight() const { return commons_.output_weight; }                      // in its own memory
   size_t count_records() const { return connections_.size(); }
   // The peers that were reset, since the last call, because they had more than the checkpoint. Report them.
   std::vector<Tuple> take_rollbacks() { return std::exchange(rollbacks_, {}); }
@@ -123,10 +124,18 @@ class Service {
   void erase(const std::vector<ConnectionId>& ids);  // in order
   void watch();
   void open_windows();
+  void flush();
+  void drain();
+  uint64_t most_held_bytes() const { return most_stored_bytes_ + most_stored_bytes_ / 4; }
+  template <typename Measure>
+  void evict(uint64_t bytes, Measure measure);
   void evict_if_full();
+  void evict_from_memory();
   void tell(Connection& connection);
   template <typename Visit>
   void serve_line(Commons::Line line, Visit visit);
+  template <typename Visit>
+  void serve_front(Commons::Line line, Visit visit);
   Time commit_due() const;
 
   Commons commons_;

@@ -1,7 +1,6 @@
 #include "protocol/tcp/table.h"
 
 #include <algorithm>
-#include <cstring>
 
 #include "base/hash.h"
 
@@ -30,8 +29,9 @@ enum Field : uint64_t {
   kAllFields = (1 << 11) - 1,
 };
 
+uint64_t bit(bool is_set, Field field) { return is_set ? uint64_t{field} : 0; }
+
 uint64_t fields_of(const Change& change) {
-  const auto bit = [](bool is_set, Field field) { return is_set ? uint64_t{field} : 0; };
   return bit(change.consumed != 0, kConsumed) | bit(change.acknowledged != 0, kAcknowledged) |
          bit(change.marked != 0, kMarked) | bit(change.status.has_value(), kStatus) |
          bit(change.input_note.has_value(), kInputNote) | bit(change.output_note.has_value(), kOutputNote) |
@@ -102,32 +102,14 @@ Change read_change(Reader& reader, ConnectionId last) {
 
 bool fits(uint64_t offset, uint64_t increase) { return increase <= kMaxOffset - offset; }
 
-// The sum of a stream's words, each times an odd number that depends on its place. So it changes with any one
-// bit, and is the sum of its parts' wherever the bytes are cut.
-uint64_t sum_of(uint64_t offset, ByteView bytes) {
-  constexpr uint64_t kSpread = 0x9e3779b97f4a7c15;
-  constexpr size_t kWord = sizeof(uint64_t);
-  uint64_t sum = 0;
-  for (size_t at = 0; at < bytes.size();) {
-    const uint64_t place = offset + at;
-    const uint64_t weight = place / kWord * kSpread | 1;
-    if (place % kWord == 0 && bytes.size() - at >= kWord) {
-      uint64_t word = 0;
-      std::memcpy(&word, &bytes[at], kWord);
-      sum += word * weight;
-      at += kWord;
-    } else {
-      sum += (uint64_t{bytes[at++]} << place % kWord * 8) * weight;
-    }
-  }
-  return sum;
-}
-
-void slide(ByteRun& run, uint64_t dropped, ByteView pushed, uint64_t& checksum) {
-  checksum -= sum_of(run.begin(), run.view().first(std::min<uint64_t>(dropped, run.size())));
+void slide(PieceRun& run, uint64_t dropped, ByteView pushed, const OnCopied& on_copied) {
   run.drop_before(run.begin() + dropped);
-  checksum += sum_of(run.end(), pushed);
-  run.push(pushed);
+  while (!pushed.empty()) {
+    const ByteView part = pushed.first(std::min(pushed.size(), kMiB));
+    pushed = pushed.subspan(part.size());
+    run.push_summed(part);
+    if (on_copied) on_copied(part);
+  }
 }
 
 }  // namespace
@@ -135,9 +117,41 @@ void slide(ByteRun& run, uint64_t dropped, ByteView pushed, uint64_t& checksum) 
 void ChangeWriter::add(const Change& change) {
   const uint64_t fields = fields_of(change);
   if (fields == 0) return;
+  add_head(change, fields);
+  for (const ByteView bytes : {change.parked, change.stored}) {
+    if (!bytes.empty()) Writer(rope_.tail()).sized(bytes);
+  }
+  add_rest(change);
+}
+
+void ChangeWriter::add(ConnectionId id, const ConnectionRecord& record) {
+  const Change change{.id = id,
+                      .consumed = record.input.begin(),
+                      .acknowledged = record.output.begin(),
+                      .marked = record.resumes_at,
+                      .status = record.status,
+                      .input_note = record.input_note,
+                      .output_note = record.output_note,
+                      .handshake = record.handshake,
+                      .destination = record.destination};
+  add_head(change,
+           fields_of(change) | bit(!record.input.empty(), kParked) | bit(!record.output.empty(), kStored));
+  for (const PieceRun* run : {&record.input, &record.output}) {
+    if (!run->empty()) Writer(rope_.tail()).varint(run->size());
+    run->share_with(rope_);
+  }
+  add_rest(change);
+}
+
+Bytes ChangeWriter::finish() {
+  CCR_CHECK(rope_.size() == rope_.tail().size());
+  return std::move(rope_.tail());
+}
+
+void ChangeWriter::add_head(const Change& change, uint64_t fields) {
   CCR_CHECK(change.id > last_);
-  Writer writer(bytes_);
-  if (bytes_.empty()) writer.fixed(kVersion);
+  Writer writer(rope_.tail());
+  if (last_ == 0) writer.fixed(kVersion);
   writer.varint(change.id - std::exchange(last_, change.id));
   writer.varint(fields);
   for (const uint64_t increase : {change.consumed, change.acknowledged, change.marked}) {
@@ -146,26 +160,29 @@ void ChangeWriter::add(const Change& change) {
   if (change.status) write_status(writer, *change.status);
   if (change.input_note) writer.varint(*change.input_note);
   if (change.output_note) writer.varint(*change.output_note);
-  if (!change.parked.empty()) writer.sized(change.parked);
-  if (!change.stored.empty()) writer.sized(change.stored);
+}
+
+void ChangeWriter::add_rest(const Change& change) {
+  Writer writer(rope_.tail());
   if (change.handshake) write_handshake(writer, *change.handshake);
   if (change.destination) writer.sized(as_bytes(*change.destination));
 }
 
-Result<> Table::apply(ByteView changes) {
+Result<> Table::apply(ByteView changes, const OnCopied& on_copied) {
   if (changes.empty()) return {};
   Reader reader(changes);
   if (const auto version = reader.fixed<uint8_t>(); version != kVersion)
     return fail("the connections' changes have version {}, and this ccr reads {}", version, kVersion);
   for (ConnectionId last = 0; reader.remaining() > 0;) {
     const Change change = read_change(reader, last);
-    if (!reader.ok() || !apply(change)) return fail("the change of connection {} is malformed", change.id);
+    if (!reader.ok() || !apply(change, on_copied))
+      return fail("the change of connection {} is malformed", change.id);
     last = change.id;
   }
   return {};
 }
 
-bool Table::apply(const Change& change) {
+bool Table::apply(const Change& change, const OnCopied& on_copied) {
   auto found = records_.find(change.id);
   if (found == records_.end()) {
     if (!change.handshake || change.id > kLocalConnectionMask) return false;
@@ -179,9 +196,8 @@ bool Table::apply(const Change& change) {
   held_bytes_ -= record.input.size() + record.output.size();
   if (change.is_forgotten) return records_.erase(found), true;
   const uint64_t received = record.input.end();
-  slide(record.input, change.consumed, change.parked, record.checksum);
-  slide(record.output, change.acknowledged, change.stored, record.checksum);
-  if (record.input.empty() && record.output.empty()) record.checksum = 0;
+  slide(record.input, change.consumed, change.parked, on_copied);
+  slide(record.output, change.acknowledged, change.stored, on_copied);
   record.resumes_at += change.marked;
   held_bytes_ += record.input.size() + record.output.size();
   if (record.input.end() != received) {
@@ -197,42 +213,33 @@ bool Table::apply(const Change& change) {
   return record.input.size() <= kWindow && record.resumes_at <= record.output.end();
 }
 
-Result<> Table::check() const {
+Result<> Table::check(uint64_t most_stored_bytes) const {
   for (const auto& [id, record] : records_) {
-    if (sum_of(record.input.begin(), record.input.view()) +
-            sum_of(record.output.begin(), record.output.view()) !=
-        record.checksum)
+    const uint64_t count = std::min(record.output.size(), most_stored_bytes);
+    most_stored_bytes -= count;
+    if (!record.input.is_sound(0, record.input.end()) ||
+        (count > 0 && !record.output.is_sound(0, record.output.begin() + count)))
       return fail("the bytes that it holds for connection {} have changed in its memory", id);
   }
   return {};
 }
 
 // A saved table is the changes that make it from nothing.
-void Table::save(Bytes& to) const {
+Rope Table::save() const {
   ChangeWriter changes;
-  for (const auto& [id, record] : records_) {
-    changes.add({.id = id,
-                 .consumed = record.input.begin(),
-                 .acknowledged = record.output.begin(),
-                 .marked = record.resumes_at,
-                 .parked = record.input.view(),
-                 .stored = record.output.view(),
-                 .status = record.status,
-                 .input_note = record.input_note,
-                 .output_note = record.output_note,
-                 .handshake = record.handshake,
-                 .destination = record.destination});
-  }
-  const size_t begin = to.size();
-  Writer writer(to);
+  for (const auto& [id, record] : records_) changes.add(id, record);
+  Rope saved;
+  Writer writer(saved.tail());
   writer.fixed(kMagic);
   writer.fixed(kVersion);
   writer.varint(next_id_);
-  writer.sized(changes.finish());
-  writer.fixed(checksum(ByteView(to).subspan(begin)));
+  writer.varint(changes.size());
+  saved.append(changes.rope());
+  writer.fixed(saved.checksum());
+  return saved;
 }
 
-Result<Table> Table::load(ByteView saved) {
+Result<Table> Table::load(ByteView saved, const OnCopied& on_copied) {
   Reader reader(saved);
   if (reader.fixed<uint32_t>() != kMagic) return fail("this is no table of connections");
   if (const auto version = reader.fixed<uint8_t>(); version != kVersion)
@@ -244,7 +251,7 @@ Result<Table> Table::load(ByteView saved) {
   if (saved.size() > kMaxSavedBytes || reader.fixed<uint64_t>() != checksum(covered) || !reader.finished() ||
       table.next_id_ == 0 || table.next_id_ > kOutboundBit)
     return fail("the table of connections is damaged");
-  CCR_TRY(table.apply(changes));
+  CCR_TRY(table.apply(changes, on_copied));
   return table;
 }
 

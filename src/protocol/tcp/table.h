@@ -3,13 +3,14 @@
 // docs/formats/connections.md has the bytes.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 
 #include "base/event.h"
 #include "base/wire.h"
-#include "protocol/tcp/byte_run.h"
 #include "protocol/tcp/ip.h"
+#include "protocol/tcp/piece_run.h"
 
 namespace ccr::protocol::tcp {
 
@@ -57,12 +58,11 @@ struct ConnectionRecord {
   Handshake handshake;
   Status status;
   std::string destination;  // of a dial
-  ByteRun input;            // parked: it begins at what the guest has consumed
-  ByteRun output;           // stored for a slow peer: it begins at what the peer is known to have
+  PieceRun input;           // parked: it begins at what the guest has consumed
+  PieceRun output;          // stored for a slow peer: it begins at what the peer is known to have
   uint64_t resumes_at = 0;  // the output before the last mark, and so where a successor's writes go on
   uint64_t input_note = 0;  // the application's own
   uint64_t output_note = 0;
-  uint64_t checksum = 0;  // a Table's, of `input` and `output`. It is never stored
   // Where the input ended before the last changes to that, newest first. A peer that missed the last ACKs has
   // one of these. They are never saved, since the entries after an image bring them.
   std::array<uint64_t, 8> earlier_ends{};
@@ -87,30 +87,41 @@ struct Change {
 // Encodes the changes of one commit, which are given in the order of their ids.
 class ChangeWriter {
  public:
-  void add(const Change& change);  // one that changes nothing takes no room
-  size_t size() const { return bytes_.size(); }
-  Bytes finish() { return std::move(bytes_); }
+  void add(const Change& change);                             // one that changes nothing takes no room
+  void add(ConnectionId id, const ConnectionRecord& record);  // the change that makes it from nothing
+  size_t size() const { return rope_.size(); }
+  Bytes finish();
+  const Rope& rope() const { return rope_; }
 
  private:
-  Bytes bytes_;
+  void add_head(const Change& change, uint64_t fields);
+  void add_rest(const Change& change);
+
+  Rope rope_;
   ConnectionId last_ = 0;
 };
 
-// A copy takes a few hundred bytes for each connection, and the parked and stored bytes.
+// Hears of each large part of a saved checkpoint that has been copied, and that nobody will read again.
+using OnCopied = std::function<void(ByteView)>;
+
+// A copy takes a few hundred bytes for each connection, and shares the parked and stored bytes.
 class Table {
  public:
-  Result<> apply(ByteView changes);  // if they are malformed, some may have been applied
+  // If they are malformed, some may have been applied.
+  Result<> apply(ByteView changes, const OnCopied& on_copied = {});
 
-  Result<> check() const;      // that no parked or stored byte has changed in memory. It reads them all
-  void save(Bytes& to) const;  // appends
-  static Result<Table> load(ByteView saved);
+  // That no parked or stored byte has changed in memory. It may stop after so many of the latter, since a
+  // Connection checks those again.
+  Result<> check(uint64_t most_stored_bytes = UINT64_MAX) const;
+  Rope save() const;
+  static Result<Table> load(ByteView saved, const OnCopied& on_copied = {});
 
   const std::map<ConnectionId, ConnectionRecord>& records() const { return records_; }
   ConnectionId next_id() const { return next_id_; }  // of a client
   uint64_t held_bytes() const { return held_bytes_; }
 
  private:
-  bool apply(const Change& change);
+  bool apply(const Change& change, const OnCopied& on_copied);
 
   std::map<ConnectionId, ConnectionRecord> records_;
   ConnectionId next_id_ = 1;

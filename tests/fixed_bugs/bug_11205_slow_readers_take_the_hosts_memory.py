@@ -13,7 +13,7 @@ MEMORY, BEYOND = 256, 256 + 64 + 128  # MiB: --memory, and what docs/sizing.md a
 def scenario(lab, trigger):
     machines(lab, disk="1500M", flags=("--memory", f"{MEMORY}MiB"))
     create_at_address(lab, memory="128MiB")
-    behind = fall_behind(6, 50, reads=not trigger)
+    behind = fall_behind(6, 50, reads=not trigger, may_be_reset=True)  # if the hosts have no room
     time.sleep(25)
     peaks = {
         host: (
