@@ -246,7 +246,7 @@ struct Waits {
   auto fields() { return std::tie(p50_us, p99_us, oldest_us, longest_us, unread_us, window_full, gateway); }
 };
 
-// Nobody sends these two since 0.4.0. They only keep their places in the list below.
+// Mirrors ended with 0.4.0, and 0.6.0 ignores these two. They now carry those of copy/bookings.h.
 struct KeepMirror {
   Term term = 0;
   uint64_t serial = 0;  // grows with each new request of that primary, through all its terms
