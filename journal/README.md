@@ -61,6 +61,13 @@ Each entry records one decision: the problem, the options with their measurement
 - [where-the-time-goes](where-the-time-goes.md): Each stage of a reply beside its limit, on separate machines and on one
 - [rhythm](rhythm.md): When a primary reads its address, the burst's roofline, and which mechanisms for a crowded machine stay
 - [cost-of-the-fixes](cost-of-the-fixes.md): The rack, before and after 0.7.0's fixes of losses
+- [the-racks-tail](the-racks-tail.md): One rack on separate machines, with a starved host, a slow disk and too much load
+- [a-requests-cost](a-requests-cost.md): A request's cost to its primary, beside bare sockets and io_uring
+- [overlapping-writes](overlapping-writes.md): Two writes in flight in a log, which gained nothing on a real disk
+- [two-of-three](two-of-three.md): Releasing on two disks of three, and the promise that it breaks
+- [pricing-input](pricing-input.md): Sharing a guest's time by what input costs
+- [output-in-pieces](output-in-pieces.md): Output that is kept once, and delivered a bounded amount in each turn
+- [overload-sweep](overload-sweep.md): The offered load, swept past each limit
 
 ## Stores and bytes
 
@@ -92,9 +99,12 @@ Each entry records one decision: the problem, the options with their measurement
 - [failover-timeline](failover-timeline.md): Where a failover's time goes, and one swap in place of two
 - [knocks](knocks.md): Telling a silent host from a late thread
 - [failover-paths](failover-paths.md): Proving the paths that only a failover uses
+- [dismissal](dismissal.md): Dismissing a predecessor's filter, in place of outwaiting its lease
+- [late-replicas](late-replicas.md): Replacing a replica that stays late, and leaving a host whose CPU is stolen
 
 ## Keeping data
 
+- [room-for-the-checkpoint](room-for-the-checkpoint.md): Booking clients' output and connections on every replica's host
 - [two-disks](two-disks.md): Two disks with no excuse, and one rule for deleting
 - [one-plan-and-a-fence](one-plan-and-a-fence.md): A recovery keeps to its dry run, and force fences first
 - [archive-health](archive-health.md): An archive's health is read from its store

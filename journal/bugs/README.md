@@ -681,6 +681,19 @@ Each of these has a page, which says how far it is fixed:
 - [11106](bug-11106-full-queue-wedges-a-connection.md): a packet that the successor's own queue dropped wedged a connection
 - [11107](bug-11107-upgrade-doubles-its-pause.md): at an address, clients waited twice the pause that `upgrade` reported
 - [11108](bug-11108-clients-wait-on-after-an-upgrade.md): after a long upgrade or a halt, an address's clients waited as long again
+- [11109](bug-11109-one-costly-client-delays-all.md): one costly client delays all the others for as long as it sends (mended, not confirmed)
+- [11201](bug-11201-slow-readers-set-off-failovers.md): clients that were behind at an address set off one failover after another
+- [11202](bug-11202-broadcast-deposes-the-primary.md): one broadcast deposed the primary, and each successor in turn
+- [11203](bug-11203-slow-readers-fill-every-disk.md): slow readers fill every disk
+- [11204](bug-11204-large-epoch-fills-every-disk.md): a large epoch fills every disk
+- [11205](bug-11205-slow-readers-take-the-hosts-memory.md): unread output at an address took six times its size, outside `--memory`
+- [11206](bug-11206-switchover-resets-a-large-reply.md): a switchover reset a client that was reading a large reply
+- [11207](bug-11207-takeover-runs-out-of-descriptors.md): a takeover runs out of descriptors
+- [11302](bug-11302-witness-folder-on-own-disk-fills.md): a disk that is mounted at `witness` fills with log
+- [11303](bug-11303-fill-under-load-fills-the-spare-disk.md): a fill overruns the spare disk, and its remains keep that full
+- [11304](bug-11304-verify-stops-replies-on-a-small-disk.md): `ccr verify` stops replies on a small disk
+- [11305](bug-11305-sized-host-keeps-nothing-for-a-laggard.md): a host that is sized as documented keeps nothing for a laggard
+- [11506](bug-11506-slow-witness-is-never-replaced.md): a slow witness was never replaced
 - [11702](bug-11702-later-routing-rule-makes-address-deaf.md): a routing rule that came after ccr's made the address deaf
 - [11703](bug-11703-source-check-by-mark-makes-address-deaf.md): a host that checks sources by mark was deaf
 - [11704](bug-11704-masquerading-host-serves-no-new-client.md): a host that masquerades served no new client
@@ -786,3 +799,9 @@ Each of these has a page, which says how far it is fixed:
 - [15103](bug-15103-far-clients-close-is-overtaken.md): after an outage, a far client's close behind 40 kB was overtaken
 - [15104](bug-15104-gateway-goes-back-in-an-outage.md): going back to 0.6.0's gateway in an outage reset the clients
 - [15104](bug-15104-gateway-that-goes-back-resets-its-clients.md): a gateway that goes back to 0.6.0 in an outage resets its clients (open)
+- [16000](bug-16000-a-slow-election-undid-a-create.md): a slow election in etcd undid a `create`
+- [16200](bug-16200-full-address-pauses-too-long.md): the documented 65,536 connections would pause a failover for over 3 s
+- [16201](bug-16201-neighbours-output-fills-every-disk.md): neighbours' output fills every disk
+- [16600](bug-16600-upgraded-primary-claims-its-address.md): a primary could claim its address after its heir had begun
+- [16700](bug-16700-loops-wait-for-the-task-list.md): primaries and standbys stood still behind other processes' forks
+- [16701](bug-16701-budget-doubles-a-bursts-wait.md): the windows' budget doubled a burst's longest wait
