@@ -117,3 +117,7 @@ By reading, unless one says that it was seen. Those that could lose data or answ
 - A server's loose ends are kept for 256 threads and 256 clients. More are dropped with no event.
 - The audit does not read a filled gap. Eight stalled readers may take all of a host's slots for the read-only secret.
 - `bench/harness/counting.py` counts a connection as dropped after 2 s with no answer, which probably explains `test_set`'s one failure.
+- Any follower's room sets the clients' limits, even a recruit's on trial or a witness's that is leaving. So a move to a tight host may reset clients that have over 8 MiB unread.
+- At an address, a reply beyond 1.25 times the bound on stored output may reset a client that reads as fast as a slow link allows. It did not show on a quick link.
+- Seen: with slow readers at an address, a bystander waited 1.4 to 2.3 s. Once, with 900 MB offered and a witness killed, the primary was replaced. Much CPU was stolen.
+- Seen: `Failover.NoPeerNeedsItsTimerUnlessTheMachineHasDied` fails on starved cores, so a successor may leave a peer to its timer there.

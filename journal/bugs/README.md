@@ -800,6 +800,8 @@ Each of these has a page, which says how far it is fixed:
 - [15104](bug-15104-gateway-goes-back-in-an-outage.md): going back to 0.6.0's gateway in an outage reset the clients
 - [15104](bug-15104-gateway-that-goes-back-resets-its-clients.md): a gateway that goes back to 0.6.0 in an outage resets its clients (open)
 - [16000](bug-16000-a-slow-election-undid-a-create.md): a slow election in etcd undid a `create`
+- [16100](bug-16100-one-large-reply-holds-all.md): one very large reply holds every client (open)
+- [16101](bug-16101-gateway-resets-a-broadcasts-readers.md): a gateway reset the readers of a large broadcast
 - [16200](bug-16200-full-address-pauses-too-long.md): the documented 65,536 connections would pause a failover for over 3 s
 - [16201](bug-16201-neighbours-output-fills-every-disk.md): neighbours' output fills every disk
 - [16600](bug-16600-upgraded-primary-claims-its-address.md): a primary could claim its address after its heir had begun

@@ -400,13 +400,21 @@ void Clients::police_backlog(Client& client, Time now) {
   });
 }
 
+// One whose socket has room only awaits its turn, as after a multicast, and is not behind.
 void Clients::police_total() {
   if (!group_.is_overdrawn(total_backlog_)) return;
   std::vector<std::pair<size_t, Client*>> behind;
-  behind.reserve(clients_.size());
-  for (auto& [id, client] : clients_) behind.emplace_back(client.backlog.size(), &client);
+  uint64_t refused = 0;
+  for (auto& [id, client] : clients_) {
+    if (!client.socket_full) continue;
+    behind.emplace_back(client.backlog.size(), &client);
+    refused += client.backlog.size();
+  }
   std::ranges::sort(behind);
-  for (; group_.is_overdrawn(total_backlog_); behind.pop_back()) evict(*behind.back().second);
+  for (; group_.is_overdrawn(refused); behind.pop_back()) {
+    refused -= behind.back().first;
+    evict(*behind.back().second);
+  }
 }
 
 // Waits for the client to close its side too, but not for long once its machine has all the output.

@@ -45,10 +45,10 @@ parser.add_argument("--fault", choices=("kill", "switchover", "witness"))
 parser.add_argument("--after", type=float, default=0.3, help="seconds from the last callback to the fault")
 parser.add_argument("--gateway", action="store_true")
 parser.add_argument("--host-memory")
-options = parser.parse_args()
+parser.add_argument("--longest-wait", type=float, default=60, help="in seconds, of the modest client")
 
 
-def read_all(sockets, results):
+def read_all(options, sockets, results):
     time.sleep(options.deaf)
     blocks = [bytes([n]) * BLOCK for n in range(251)]
     waiting, got = selectors.DefaultSelector(), dict.fromkeys(sockets, 0)
@@ -77,7 +77,7 @@ def peak_mib(process):
     return int(text.split("VmHWM:")[1].split()[0]) >> 10 if "VmHWM:" in text else None
 
 
-def scenario(lab, trigger):
+def send_much(lab, options):
     ip, program = "127.0.0.1" if options.gateway else SERVICE, (lab.guest(GUEST),)
     if options.gateway:
         lab.create(program=program, memory="128MiB")
@@ -92,7 +92,7 @@ def scenario(lab, trigger):
     for one in sockets:
         one.recv(100)
     results = multiprocessing.Queue()
-    reader = multiprocessing.Process(target=read_all, args=(sockets, results), daemon=True)
+    reader = multiprocessing.Process(target=read_all, args=(options, sockets, results), daemon=True)
     reader.start()
     counter, before, began = Counter(ip=ip), lab.status(), now()
     for step in range(options.steps):
@@ -108,13 +108,18 @@ def scenario(lab, trigger):
         lab.kill(status["primary" if options.fault == "kill" else "witness"])
     ends = results.get()
     say(f"{ends} after {now() - began:.1f} s")
-    say(f"the modest client waited {calm:.2f} s, and then {counter.worst():.2f}")
+    later = counter.worst()
+    say(f"the modest client waited {calm:.2f} s, and then {later:.2f}")
     say("peaks in MiB:", {name: peak_mib(one) for name, one in lab.processes.items() if "etcd" not in name})
     needless = lab.status()["term"] - before["term"] - (options.fault in ("kill", "switchover"))
     if needless:
         say(lab.ccr("events")[1])
     if needless or counter.error or ends["whole"] < options.clients:
         return f"{needless} needless failovers; {ends}; {counter.error}"
+    if max(calm, later) > options.longest_wait:
+        return f"a modest client waited {max(calm, later):.1f} s"
 
 
-main(scenario, hosts=3 if options.gateway else 0)
+if __name__ == "__main__":
+    given = parser.parse_args()
+    main(lambda lab, _: send_much(lab, given), hosts=3 if given.gateway else 0)
