@@ -63,7 +63,7 @@ Likewise with `witness:stall=100`, `witness:cores=0.1`, `standby:cpu=40`, `prima
 | Simulated: all disks are as slow; all but the primary's | No fill; at most two in 50 s, and no move |
 | A primary with 60% stolen, by a forged `/proc/stat`, once | It stayed while it had no peer, and moved once it had a sound one |
 
-The primary's rule has not run under a real hypervisor's uneven steal.
+[A rack on separate machines](the-racks-tail.md) has both rules under a real hypervisor's uneven steal.
 
 ## What stands in the way
 

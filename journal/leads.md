@@ -121,3 +121,5 @@ By reading, unless one says that it was seen. Those that could lose data or answ
 - At an address, a reply beyond 1.25 times the bound on stored output may reset a client that reads as fast as a slow link allows. It did not show on a quick link.
 - Seen: with slow readers at an address, a bystander waited 1.4 to 2.3 s. Once, with 900 MB offered and a witness killed, the primary was replaced. Much CPU was stolen.
 - Seen: `Failover.NoPeerNeedsItsTimerUnlessTheMachineHasDied` fails on starved cores, so a successor may leave a peer to its timer there.
+- Seen: on noisy machines a rack begins 20 to 50 fills for late replicas within minutes, and gives up most. With its standby's host and the spare both slow, standbys go to and fro.
+- Seen: three starved primaries passed to their standby within 0.3 s, though one spare was left. Two then went to hosts that had a primary.

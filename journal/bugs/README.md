@@ -807,3 +807,4 @@ Each of these has a page, which says how far it is fixed:
 - [16600](bug-16600-upgraded-primary-claims-its-address.md): a primary could claim its address after its heir had begun
 - [16700](bug-16700-loops-wait-for-the-task-list.md): primaries and standbys stood still behind other processes' forks
 - [16701](bug-16701-budget-doubles-a-bursts-wait.md): the windows' budget doubled a burst's longest wait
+- [16800](bug-16800-a-passing-primary-shuts-the-way.md): one starved primary shut the way for all the others

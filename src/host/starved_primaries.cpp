@@ -70,7 +70,9 @@ Result<> StarvedPrimaries::move(const protocol::Record& record, Cause cause) {
   const std::optional<directory::HostInfo> next = if_it_will_do(standby->address, record.spec.id);
   if (!next) return fail("standby {} has no more CPU to spare", standby->host);
   const bool passes_through = !next->has_role(Role::kPrimary);
-  if (next->short_of_cpu || ((passes_through || cause == Cause::kSteal) && next->primaries > 0))
+  // A host for standbys is judged by its cores alone: its mark outlasts a primary that only passed through.
+  if (passes_through ? next->primaries > 0
+                     : next->short_of_cpu || (cause == Cause::kSteal && next->primaries > 0))
     return fail("standby {} takes no further primary", standby->host);
 
   const std::vector<directory::HostInfo> hosts = CCR_TRY(services_.directory.hosts(record.spec.rack));
