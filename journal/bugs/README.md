@@ -681,7 +681,7 @@ Each of these has a page, which says how far it is fixed:
 - [11106](bug-11106-full-queue-wedges-a-connection.md): a packet that the successor's own queue dropped wedged a connection
 - [11107](bug-11107-upgrade-doubles-its-pause.md): at an address, clients waited twice the pause that `upgrade` reported
 - [11108](bug-11108-clients-wait-on-after-an-upgrade.md): after a long upgrade or a halt, an address's clients waited as long again
-- [11109](bug-11109-one-costly-client-delays-all.md): one costly client delays all the others for as long as it sends (mended, not confirmed)
+- [11109](bug-11109-one-costly-client-delays-all.md): one costly client delays all the others for as long as it sends
 - [11201](bug-11201-slow-readers-set-off-failovers.md): clients that were behind at an address set off one failover after another
 - [11202](bug-11202-broadcast-deposes-the-primary.md): one broadcast deposed the primary, and each successor in turn
 - [11203](bug-11203-slow-readers-fill-every-disk.md): slow readers fill every disk

@@ -8,4 +8,4 @@
 
 **Fix.** The primary compares its replicas' waits, and replaces one that stays far later than both others with one that proves quicker (L7). [The design](../late-replicas.md) has the rest.
 
-**Test.** `tests/protocol/race_test.cpp` and `tests/sim/late_replica_test.cpp`. The script that found it needs a quiet machine, and has not been played since, so it is still in `tests/open_bugs`.
+**Test.** `tests/protocol/race_test.cpp` and `tests/sim/late_replica_test.cpp`. The script that found it passes.

@@ -8,7 +8,7 @@ from load_lib import fall_behind
 
 
 def scenario(lab, trigger):
-    machines(lab, disk="1500M")
+    machines(lab, disk="6G")  # with less, the clients would be reset before they are that far behind
     create_at_address(lab, memory="256MiB")
     counter = Counter(ip=SERVICE)
     behind = fall_behind(7, 50, reads=not trigger)
