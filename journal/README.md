@@ -68,6 +68,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [pricing-input](pricing-input.md): Sharing a guest's time by what input costs
 - [output-in-pieces](output-in-pieces.md): Output that is kept once, and delivered a bounded amount in each turn
 - [overload-sweep](overload-sweep.md): The offered load, swept past each limit
+- [speed-of-0.7](speed-of-0.7.md): Each of 0.7.0's targets for speed, beside 0.6.0
 
 ## Stores and bytes
 

@@ -59,7 +59,7 @@ Two things do not meet the filter. Segments that the owner itself writes to a cl
 
 ## What it gained
 
-**The pause was not timed.** The hypervisor took 40 to 55% of the CPU, and compilers the rest, so one build's pauses ran from 0.4 to 4 s.
+**A lone guest's pause fell from 81 to 85 ms to 42 to 53,** [on a quiet machine](speed-of-0.7.md). While this was built, the hypervisor took 40 to 55% of the CPU, and compilers the rest, so one build's pauses ran from 0.4 to 4 s.
 The least disturbed trace is of `bench/rack --guests 1 --rate 2000 --resident 64MiB --witness-dir tmpfs --fault kill`, with 200 connections. That build recalled in slices, and took the receipt at once.
 
 | Step | Ends at, ms | Took | The least, by estimate |
@@ -74,7 +74,7 @@ The least disturbed trace is of `bench/rack --guests 1 --rate 2000 --resident 64
 | The lease would have ended | 86.3 | | |
 
 So it saved 30 ms there. It can save at most what is left of the lease at that point, so nothing in a rack whose takeover already takes over 66 ms. In the simulator a kill's or a switchover's first release comes within 20 ms.
-The targets, 40 ms for a lone guest and 150 in a burst, are not shown to be met.
+The targets, 40 ms for a lone guest and 150 in a burst, are [both missed](speed-of-0.7.md).
 
 ## What else was looked at
 

@@ -520,3 +520,41 @@ This was before [parking was put off](parking.md), and with split lines behind g
 † It had a failover without a fault. ‡ The hypervisor took 8% of the CPU from 0.4.0's run, and 15% from 0.5.0's.
 
 Both versions' dense guests began to write once all were protected. `noise` and `neighbours` are of 2180b15d, and the others of a slightly earlier build.
+
+## The rack of 0.6.0, beside 0.5.0
+
+Each cell has the worst server's p99 from order to reply, in ms, for every run.
+
+| `bench/rack` with | 0.5.0, through gateways | By address | Through gateways | No replication | Target by address, as a share of 0.5.0 |
+|---|---|---|---|---|---|
+| **Twenty and `--burst`, for a minute** | 150, 6,947†‡§, 131 | **176‡, 4,588†‡§, 122** | 422§, 2,261†‡§, 182 | | 0.25 |
+| Its GB written | 16.3, 16.4, 16.0 | 12.9, 11.7, 14.1 | 14.1, 13.0, 15.8 | | 0.6 |
+| Twenty and `--burst` | 186, 118, 120, 156, 130, 150 | 221, 156, 150, 118, 137, 111 | 145, 129, 188‡, 135, 117, 112 | 59, 67, 62 | 0.5 |
+| Twenty, steady | 24, 23, 24 | 22, 24, 20 | 22, 23, 22 | 1.7, 1.5, 1.9 | 0.4 |
+| Its typical reply | 12, 11, 12 | 8.7, 8.7, 8.7 | 9.7, 10, 9.5 | 0.5 | |
+| Twenty, on tmpfs | 22, 20, 22 | 11, 11, 18 | 21, 19, 21 | | 0.25 |
+| Four | 3.5, 3.0, 3.4 | 3.9, 3.4, 4.7 | 4.1, 4.2, 2.8 | | 0.5 |
+| One, on tmpfs | 0.42, 0.42, 0.41 | 0.74, 0.72, 0.75 | 0.47, 0.42, 0.42 | | 0.7 |
+| The pause of a kill in a burst | 257, 220, 223 | 303, 2,206‡, 360 | | | 200 ms |
+
+† It failed its check of 99.9% `protected`. ‡ The hypervisor took 5 to 20% of the CPU. § The disk was slow for about half the minute.
+
+Their method:
+
+| | |
+|---|---|
+| Machine | 32 virtual AMD EPYC cores, and one disk |
+| Versions | 59e814cd in turn with b57b7324, both under the later one's harness and client |
+| Command | [`bench/rack`](../docs/benchmarks.md) `--resident 256MiB --warm-up 2 --seconds 6`, with seeds 501 to 503 and 511 to 513. The minute has 1 GiB |
+| Load | 25,000 requests a second for each matcher, and four times that for a burst's 200 ms. The client's own lateness counts |
+| Checks | Every answer was right, and all copies were equal |
+
+### The full link of those builds
+
+The same builds ran `bench/link --seconds 4 --gateways 2`, only once or twice each. [Cores run out](dense-guests.md#against-040) before the link does.
+
+| Case | 0.5.0 | 0.6.0 | Target |
+|---|---|---|---|
+| `records`: the slowest guest's MB/s | 194, 190 | 223, 215 | 300 |
+| `noise`: % of the link used | 81, 79 | 83, 82 | 90 |
+| `neighbours`: the matchers' p99 in ms, alone; beside noise | † | 4.6; 40 | Twice |

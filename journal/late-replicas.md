@@ -49,7 +49,7 @@ It goes only to a host with no primary, and only while `protected`. Unlike a sta
 
 ## Figures
 
-**No latency target was measured.** The machine lost half of its CPU to its hypervisor, and an undisturbed guest had a p99 of 120 to 490 ms. To take them:
+**[On a quiet machine](speed-of-0.7.md), a slow disk's p99 met its target, and a slow standby's and a slow primary's did not.** The machine of the checks below lost half of its CPU to its hypervisor, and an undisturbed guest had a p99 of 120 to 490 ms. To take such figures:
 
     bench/rack --guests 2 --resident 64MiB --rate 10000 --seconds 15 --witness-dir tmpfs --spare-hosts 2 --slow witness:sync=20
 

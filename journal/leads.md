@@ -27,7 +27,7 @@ None of these has been shown to lose a reply or to give a wrong one. Each goes o
 | Through gateways, an undisturbed minute had a p99 of 182 ms, against 0.5.0's 131 and 150 | [One run](parking.md#whole-runs) | The tick's aim of 12% |
 | A pause of 2.2 s for all twenty servers | Once, at a kill in a burst, with 13% of the CPU stolen | Overload, or [parking that is put off](parking.md). Six deaths in [a quiet soak](soak.md#twenty-matchers-for-060) cost 0.3 s at most |
 | 420 hosts take 106 s to serve after a power cut, and etcd elects 48 times | [One run of four](host-lists.md#on-060), with 12% of the CPU stolen. The others took under 6 s | An overload of etcd that feeds itself |
-| One guest's p99 by address is twice 0.5.0's through gateways | [Performance](../docs/performance.md) | |
+| One guest's p99 by address is twice 0.5.0's through gateways | [Earlier figures](earlier-figures.md#the-rack-of-060-beside-050) | |
 | A matcher's image grows by a third in an hour, ever more slowly | [The soak](soak.md) | Its history or its book, under the load's mix |
 | A `create --from` that its host refuses midway says only that the link was reset | Heavy writes, a disk of twice the image | The host's log has the cause |
 | Stretches of replies at 120 to 200 ms | ccr-kv with an address, 60 kB values, a disk of 230 MB, a crowded machine | Not traced; probably merges that slow the guest |

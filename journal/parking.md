@@ -58,7 +58,7 @@ Bursts were the same at 10 and 12%, both ways. 15% would take the slack that a s
 
 ## Whole runs
 
-[The manual](../docs/performance.md) has b57b7324 in turn with 59e814cd. Two minutes of three passed their checks, both ways, and so did 59e814cd's.
+[The earlier figures](earlier-figures.md#the-rack-of-060-beside-050) have b57b7324 in turn with 59e814cd. Two minutes of three passed their checks, both ways, and so did 59e814cd's.
 In the other round the hypervisor took 8 to 20% of the CPU, and all three failed. In the two runs through gateways the disk all but stopped, at 3 and 4 MB/s. By address it wrote steadily during the hold, so there it was most likely the cores.
 
 Neither passing minute by address met the slow disk, so the fix's gain there rests on the capped runs. Through gateways, the one undisturbed minute had 182 ms against 131 and 150. The tick's new aim is the first suspect, though short bursts did not show it.
