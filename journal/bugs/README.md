@@ -808,3 +808,4 @@ Each of these has a page, which says how far it is fixed:
 - [16700](bug-16700-loops-wait-for-the-task-list.md): primaries and standbys stood still behind other processes' forks
 - [16701](bug-16701-budget-doubles-a-bursts-wait.md): the windows' budget doubled a burst's longest wait
 - [16800](bug-16800-a-passing-primary-shuts-the-way.md): one starved primary shut the way for all the others
+- [16801](bug-16801-late-archiver-stops-replies-for-good.md): an archiver that returns late does not end the wait for it (open)
